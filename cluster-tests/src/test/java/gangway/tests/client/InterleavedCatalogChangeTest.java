@@ -151,7 +151,7 @@ final class InterleavedCatalogChangeTest extends ClientTestBase {
                 .filter(text -> text.contains(prefix))
                 // Object ids and catalog versions differ between runs.
                 .map(text ->
-                        text.replace(prefix, "#").replaceAll("(ViewDefinition\\[id|, id|creationVersion)=\\d+", "$1"))
+                        text.replace(prefix, "#").replaceAll("(ViewDefinition\\[id|, id|creationVersion|bindingMicros)=\\d+", "$1"))
                 .collect(Collectors.toSet());
     }
 }
