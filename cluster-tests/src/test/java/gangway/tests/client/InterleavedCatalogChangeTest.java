@@ -150,8 +150,8 @@ final class InterleavedCatalogChangeTest extends ClientTestBase {
                 .flatMap(objects -> objects.stream().map(Object::toString))
                 .filter(text -> text.contains(prefix))
                 // Object ids and catalog versions differ between runs.
-                .map(text ->
-                        text.replace(prefix, "#").replaceAll("(ViewDefinition\\[id|, id|creationVersion|bindingMicros)=\\d+", "$1"))
+                .map(text -> text.replace(prefix, "#")
+                        .replaceAll("(ViewDefinition\\[id|, id|creationVersion|bindingMicros)=\\d+", "$1"))
                 .collect(Collectors.toSet());
     }
 }

@@ -21,7 +21,8 @@ final class OpenTransactionTest extends ClientTestBase {
     private static final AtomicInteger LAST_NAME_NUMBER = new AtomicInteger();
     private static final String KEYED_TABLE_SQL =
             "CREATE TABLE # (k int PRIMARY KEY, v int); INSERT INTO # VALUES (1, 10), (2, 20)";
-    private static final String UPSERT_SQL = "INSERT INTO # VALUES (%s, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v";
+    private static final String UPSERT_SQL =
+            "INSERT INTO # VALUES (%s, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v";
 
     /** {@code statements} use the object that {@code creationSql} creates and {@code dropSql} drops. */
     private record ObjectKind(String creationSql, String dropSql, List<String> statements) {}
@@ -107,7 +108,12 @@ final class OpenTransactionTest extends ClientTestBase {
 
     @Test
     void doesNotConflictWithItsOwnChanges() throws SQLException {
-        execute(client, "CREATE SCHEMA #", "CREATE TABLE #.t (id int)", "DROP TABLE #.t", "CREATE VIEW #.v AS SELECT 1 AS id");
+        execute(
+                client,
+                "CREATE SCHEMA #",
+                "CREATE TABLE #.t (id int)",
+                "DROP TABLE #.t",
+                "CREATE VIEW #.v AS SELECT 1 AS id");
         execute(
                 client,
                 "BEGIN",
@@ -160,7 +166,8 @@ final class OpenTransactionTest extends ClientTestBase {
         assertThat(cluster.sendHttp(0, "admin", "POST", "/v1/queries", body).statusCode())
                 .isEqualTo(202);
         String stateSql = "SELECT state FROM gangway.tickets WHERE application_name = 'http'";
-        TestCluster.waitUntilAsserted(() -> assertThat(client.queryRows(stateSql)).doesNotContain("queued"));
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(client.queryRows(stateSql)).doesNotContain("queued"));
         execute(otherClient, "UPDATE #_source SET amount = 2, seconds = 0", "REFRESH MATERIALIZED VIEW #");
         client.waitForRows(stateSql, "succeeded");
 
@@ -208,8 +215,8 @@ final class OpenTransactionTest extends ClientTestBase {
     }
 
     private void sendUpsertBatch(int firstKey, int lastKey) throws SQLException {
-        try (PreparedStatement upsert =
-                client.connection().prepareStatement(UPSERT_SQL.formatted("?", 0).replace("#", name))) {
+        try (PreparedStatement upsert = client.connection()
+                .prepareStatement(UPSERT_SQL.formatted("?", 0).replace("#", name))) {
             for (int key = firstKey; key <= lastKey; key++) {
                 upsert.setInt(1, key);
                 upsert.addBatch();

@@ -104,7 +104,8 @@ public record Catalog(
                 case CatalogChange.StorageChange storage -> new StorageEditor(draft).applyChange(storage);
                 case CatalogChange.HistoryChange edit -> new HistoryEditor(draft).applyChange(edit);
                 case CatalogChange.MembershipChange membership -> new MembershipEditor(draft).applyChange(membership);
-                case CatalogChange.ExternalChange edit -> draft.external = draft.external.applyChange(edit, commitVersion);
+                case CatalogChange.ExternalChange edit ->
+                    draft.external = draft.external.applyChange(edit, commitVersion);
                 case CatalogChange.LayoutStep step -> new LayoutEditor(draft).applyStep(step);
                 case CatalogChange.AuditChange _ -> {}
                 case CatalogChange.Precondition precondition ->

@@ -1,7 +1,6 @@
 package gangway.control.catalog;
 
 import gangway.columnar.ClusterVersion;
-import gangway.columnar.SinceVersion;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
 import gangway.columnar.SinceVersion;
@@ -91,11 +90,16 @@ public sealed interface CatalogChange {
             implements Precondition {}
 
     /** {@code definitionHash} is the result of {@link Catalog#hashDefinition}. */
-    record RequireDefinition(long viewId, long definitionHash, @SinceVersion(2) boolean coversAllComponents)
-            implements Precondition {}
+    record RequireDefinition(
+            long viewId,
+            long definitionHash,
+            @SinceVersion(2) boolean coversAllComponents) implements Precondition {}
 
     /** Each view that depends on the relation has one of {@code definitionHashes}. */
-    record RequireDependentViews(long relationId, Set<Long> definitionHashes, @SinceVersion(2) boolean coversAllComponents) implements Precondition {}
+    record RequireDependentViews(
+            long relationId,
+            Set<Long> definitionHashes,
+            @SinceVersion(2) boolean coversAllComponents) implements Precondition {}
 
     /** The snapshot {@code name} is the one of {@code timeMicros}. */
     @SinceVersion(2)
@@ -106,7 +110,8 @@ public sealed interface CatalogChange {
 
     /** The table has not been brought back, renamed or given away since its drop at {@code dropMicros}. Nothing of it need remain. */
     @SinceVersion(2)
-    record RequireDroppedTable(long tableId, long dropMicros, QualifiedName name, String owner) implements Precondition {}
+    record RequireDroppedTable(long tableId, long dropMicros, QualifiedName name, String owner)
+            implements Precondition {}
 
     /** The worker with {@code workerIndex} has not been dropped, so no other has its name. */
     @SinceVersion(2)
@@ -342,8 +347,11 @@ public sealed interface CatalogChange {
     /** It fails with SQLSTATE 40001 unless the snapshot exists and has {@code owner}. */
     record DropSnapshot(String name, String owner) implements HistoryChange {}
 
-    record CreateLocation(String name, String url, String profile, @SinceVersion(2) boolean setsCreationVersion)
-            implements ExternalChange {
+    record CreateLocation(
+            String name,
+            String url,
+            String profile,
+            @SinceVersion(2) boolean setsCreationVersion) implements ExternalChange {
         public CreateLocation(String name, String url, String profile) {
             this(name, url, profile, ClusterVersion.isActive(2));
         }

@@ -30,7 +30,12 @@ public record ExternalStorage(Map<String, Location> locations, long lastBackupMi
                 if (locations.containsKey(name)) {
                     throw new SqlException(SqlState.DUPLICATE_OBJECT, "location \"%s\" already exists".formatted(name));
                 }
-                yield putLocation(new Location(name, url, profile, new ObjectAttributes(User.ADMINISTRATOR_NAME).withCreationVersion(setsCreationVersion ? commitVersion : 0)));
+                yield putLocation(new Location(
+                        name,
+                        url,
+                        profile,
+                        new ObjectAttributes(User.ADMINISTRATOR_NAME)
+                                .withCreationVersion(setsCreationVersion ? commitVersion : 0)));
             }
             case CatalogChange.DropLocation(String name) ->
                 new ExternalStorage(

@@ -279,8 +279,11 @@ final class HistoryDraft {
             Table dropped = history.droppedTable;
             if (dropped != null
                     && (dropped.dataVersion() != earlier.dataVersion()
-                            || !dropped.definition().columns().equals(earlier.definition().columns()))) {
-                history.epochs.add(Epoch.createCurrent(Epoch.UNREADABLE_START, dropped).close(timeMicros, dropped));
+                            || !dropped.definition()
+                                    .columns()
+                                    .equals(earlier.definition().columns()))) {
+                history.epochs.add(
+                        Epoch.createCurrent(Epoch.UNREADABLE_START, dropped).close(timeMicros, dropped));
             }
         }
         Table table = catalog.tables.get(history.tableId);

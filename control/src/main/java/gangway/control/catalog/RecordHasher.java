@@ -36,8 +36,8 @@ final class RecordHasher {
                         .sum();
             case Record components -> hashRecord(components);
             default ->
-                throw new IllegalArgumentException(
-                        "value must have a type with a stable hash, got " + value.getClass().getName());
+                throw new IllegalArgumentException("value must have a type with a stable hash, got "
+                        + value.getClass().getName());
         };
     }
 

@@ -93,8 +93,7 @@ final class TableHistoryDraft {
         if (changesFiles || losesTimes) {
             heldByteCount = 0;
             RetainedTimes times = CatalogHistory.listRetainedTimes(snapshots, tableId, horizonMicros);
-            changesFiles |= epochs.removeIf(
-                    epoch -> !epoch.isRetained(times));
+            changesFiles |= epochs.removeIf(epoch -> !epoch.isRetained(times));
             for (ListIterator<Epoch> iterator = epochs.listIterator(); iterator.hasNext(); ) {
                 Epoch epoch = iterator.next();
                 RetainedTimes epochTimes = times.startAt(epoch.startMicros());

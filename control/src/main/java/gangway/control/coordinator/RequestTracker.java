@@ -1,6 +1,5 @@
 package gangway.control.coordinator;
 
-import java.util.IdentityHashMap;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
@@ -13,6 +12,7 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +196,10 @@ final class RequestTracker {
                     Command.SetDeletedTable _,
                     Command.ResumeLease _ -> {}
             // Nobody awaits the confirmation of these.
-            case Command.EndOrphanedRead _, Command.EraseTickets _, Command.SetPriority _, Command.FinalizeUpgrade _ -> {}
+            case Command.EndOrphanedRead _,
+                    Command.EraseTickets _,
+                    Command.SetPriority _,
+                    Command.FinalizeUpgrade _ -> {}
         }
     }
 

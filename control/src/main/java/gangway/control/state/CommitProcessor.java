@@ -1,6 +1,5 @@
 package gangway.control.state;
 
-import gangway.control.catalog.User;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.columnar.ErrorKind;
@@ -15,6 +14,7 @@ import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.LayoutRules;
 import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Table;
+import gangway.control.catalog.User;
 import gangway.control.protocol.Command;
 import java.util.ArrayList;
 import java.util.HashSet;

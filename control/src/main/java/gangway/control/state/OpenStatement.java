@@ -99,8 +99,10 @@ public final class OpenStatement {
     AuditRecord createRecord(long finishedAtMillis, int clusterVersion) {
         SqlError error = end == null ? null : end.error();
         // The lease may have expired between the end of a read's attempt and its release, which fails only the ticket.
-        boolean isCompleteRead =
-                clusterVersion >= 2 && end != null && end.rowCount() != null && details.tablesWritten().isEmpty();
+        boolean isCompleteRead = clusterVersion >= 2
+                && end != null
+                && end.rowCount() != null
+                && details.tablesWritten().isEmpty();
         if (error == null && !isCompleteRead) {
             error = lastTicket == null ? null : lastTicket.error();
         }

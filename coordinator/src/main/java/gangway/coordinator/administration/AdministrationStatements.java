@@ -1,6 +1,5 @@
 package gangway.coordinator.administration;
 
-import gangway.coordinator.cluster.CommandFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -19,6 +18,7 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.audit.AuditEraser;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.CommandFuture;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.Identity;
@@ -29,7 +29,6 @@ import gangway.expression.text.SqlQuoting;
 import gangway.sql.syntax.AdministrationStatement;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Runs one administration statement. None needs a ticket, so they work while every queue is full. */
 public final class AdministrationStatements {

@@ -1,6 +1,5 @@
 package gangway.coordinator.audit;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -431,7 +431,10 @@ public final class StatementRecorder {
         return new StatementReport(
                 statement.key,
                 statement.isDelivered.getAsBoolean() && details.equals(statement.sentDetails) ? null : details,
-                new StatementReport.End(error, statement.isTransactional ? statement.bufferedRowCount : statement.resultRowCount, statement.statementCount));
+                new StatementReport.End(
+                        error,
+                        statement.isTransactional ? statement.bufferedRowCount : statement.resultRowCount,
+                        statement.statementCount));
     }
 
     /** The actor stays that of the first details, although the statement may be {@code SET ROLE}. */

@@ -35,8 +35,9 @@ public final class CommandFuture extends CompletableFuture<Catalog> {
         SqlError error = new SqlError(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the commit is unknown; " + advice)
                 .withDetail(cause.message())
-                .withHint("It can take effect until the coordinator's lease ends, %s s after the managers last heard from it."
-                        .formatted(Timeouts.LEASE_DURATION_MILLIS / 1000));
+                .withHint(
+                        "It can take effect until the coordinator's lease ends, %s s after the managers last heard from it."
+                                .formatted(Timeouts.LEASE_DURATION_MILLIS / 1000));
         CompletableFuture.delayedExecutor(GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS)
                 .execute(() -> outcome.completeExceptionally(new SqlException(error)));
     }

@@ -186,8 +186,8 @@ public final class ControlPlane {
             throw exception;
         }
         pendingCommitCount.incrementAndGet();
-        CommandFuture commit = startCommand(
-                requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
+        CommandFuture commit =
+                startCommand(requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
         var _ = commit.whenComplete((_, _) -> pendingCommitCount.decrementAndGet());
         return commit;
     }
@@ -246,7 +246,8 @@ public final class ControlPlane {
 
     private CommandFuture startCommand(LongFunction<List<CoordinatorEffect>> step) {
         long requestId = controller.allocateId();
-        CommandFuture future = new CommandFuture(error -> enqueueStep(_ -> controller.withdrawCommit(requestId, error)));
+        CommandFuture future =
+                new CommandFuture(error -> enqueueStep(_ -> controller.withdrawCommit(requestId, error)));
         enqueueStep(_ -> {
             pendingRequests.put(requestId, future);
             return step.apply(requestId);

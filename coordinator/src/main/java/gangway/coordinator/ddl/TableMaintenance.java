@@ -1,6 +1,5 @@
 package gangway.coordinator.ddl;
 
-import gangway.coordinator.state.Preconditions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -18,6 +17,7 @@ import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.Preconditions;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
@@ -152,18 +152,20 @@ final class TableMaintenance {
     }
 
     /** Erases the history, marks the shards that have deleted rows or, if {@code isFull}, all shards, and waits for their compaction. */
-    private void vacuumTables(AccessControl plannedAccess, List<TableDefinition> tables, List<Long> droppedTableIds, boolean isFull) {
+    private void vacuumTables(
+            AccessControl plannedAccess, List<TableDefinition> tables, List<Long> droppedTableIds, boolean isFull) {
         session.requireConnection();
         session.getTransaction().requireSingleStatement("VACUUM");
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
         Map<Long, Table> markedTables = new TreeMap<>();
-        List<Long> copiedIds =
-                rewriteTables(plannedAccess, Lists.transform(tables, TableDefinition::id), droppedTableIds, isFull, markedTables);
+        List<Long> copiedIds = rewriteTables(
+                plannedAccess, Lists.transform(tables, TableDefinition::id), droppedTableIds, isFull, markedTables);
         // A copy that starts later has none of the deleted rows, so one repetition suffices.
         if (!copiedIds.isEmpty()) {
             rewriteTables(plannedAccess, copiedIds, List.of(), isFull, markedTables);
         }
-        AccessControl access = session.createCatalogView(controlPlane.getCatalog(), session.getSettings()).getAccess();
+        AccessControl access = session.createCatalogView(controlPlane.getCatalog(), session.getSettings())
+                .getAccess();
         List<CatalogChange> erasures = markedTables.values().stream()
                 .filter(table -> hasMarkedHistory(table, access))
                 .<CatalogChange>map(table -> new CatalogChange.EraseHistory(table.getId()))
@@ -183,7 +185,11 @@ final class TableMaintenance {
      * rows that were deleted while it ran.
      */
     private List<Long> rewriteTables(
-            AccessControl access, List<Long> tableIds, List<Long> droppedTableIds, boolean isFull, Map<Long, Table> markedTables) {
+            AccessControl access,
+            List<Long> tableIds,
+            List<Long> droppedTableIds,
+            boolean isFull,
+            Map<Long, Table> markedTables) {
         List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
         for (long tableId : tableIds) {
             marks.add(new CatalogChange.EraseHistory(tableId));

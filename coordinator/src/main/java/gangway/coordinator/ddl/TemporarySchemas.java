@@ -1,10 +1,10 @@
 package gangway.coordinator.ddl;
 
-import gangway.control.protocol.Command;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.Blocking;

@@ -1,8 +1,8 @@
 package gangway.coordinator.execution;
 
-import gangway.columnar.ErrorKind;
 import static java.util.Objects.requireNonNull;
 
+import gangway.columnar.ErrorKind;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -257,7 +257,8 @@ final class AttemptRunner implements Attempt.Listener {
                         result.reports());
                 Catalog checkedCatalog = statement.getCatalog();
                 failure = findConflict(write, checkedCatalog, result.reports());
-                if (failure == null && statement.getSpecification().transaction().tableSnapshot() != null) {
+                if (failure == null
+                        && statement.getSpecification().transaction().tableSnapshot() != null) {
                     // Once that snapshot is released, the managers keep only the commits that follow the grant.
                     write = write.withReadVersion(checkedCatalog.version());
                 }

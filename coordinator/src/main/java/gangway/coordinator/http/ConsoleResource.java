@@ -1,6 +1,5 @@
 package gangway.coordinator.http;
 
-import gangway.coordinator.cluster.CommandFuture;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.primitives.Longs;
@@ -14,6 +13,7 @@ import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import gangway.coordinator.administration.TeamChanges;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.CommandFuture;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.execution.QueryProfile;
 import gangway.coordinator.execution.QueryService;
@@ -32,7 +32,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -142,7 +141,8 @@ final class ConsoleResource {
         Catalog before = controlPlane.getCatalog();
         StatementAuditLog.logStatement(identity, sql);
         List<CatalogChange> changes = Preconditions.guardChanges(
-                new AccessControl(identity, before, !authenticator.isPasswordRequired()), parseTeamChanges(name, fields));
+                new AccessControl(identity, before, !authenticator.isPasswordRequired()),
+                parseTeamChanges(name, fields));
         CommandFuture commit = controlPlane.commitTransaction(changes, List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.

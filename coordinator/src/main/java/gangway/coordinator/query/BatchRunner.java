@@ -1,6 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.plan.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.expression.EvaluationContext;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.RowChange;
 import gangway.planner.PreparedQuery;
 import gangway.sql.analysis.OutputColumn;

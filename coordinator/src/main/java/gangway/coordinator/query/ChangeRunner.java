@@ -1,6 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -16,6 +15,7 @@ import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.execution.StatementPlanner;
+import gangway.coordinator.execution.TableSnapshot;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.engine.vector.BatchSizes;
@@ -32,7 +32,10 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ChangeInput} under one ticket, and gives each of its statements its outcome. */
-record ChangeRunner(SessionState session, TicketClient tickets, @Nullable TableSnapshot tableSnapshot) {
+record ChangeRunner(
+        SessionState session,
+        TicketClient tickets,
+        @Nullable TableSnapshot tableSnapshot) {
     ChangeRunner(SessionState session, TicketClient tickets) {
         this(session, tickets, null);
     }

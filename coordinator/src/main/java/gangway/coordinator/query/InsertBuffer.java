@@ -1,11 +1,11 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
+import gangway.coordinator.execution.TableSnapshot;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.expression.EvaluationContext;
@@ -89,14 +89,16 @@ final class InsertBuffer {
                 || (snapshot != null
                         && snapshot.tableId() == table.id()
                         && (lastUpsertBatchSize >= MIN_DIVIDED_BATCH_SIZE
-                                || !snapshot.isOutdated(session.getServices().getControlPlane().getCatalog())))) {
+                                || !snapshot.isOutdated(
+                                        session.getServices().getControlPlane().getCatalog())))) {
             return false;
         }
         if (snapshot != null) {
             flushRows();
         }
         session.reportMissingLeader();
-        snapshot = session.getTransaction().takeTableSnapshot(table.id(), session.getLatestIdentity().team());
+        snapshot = session.getTransaction()
+                .takeTableSnapshot(table.id(), session.getLatestIdentity().team());
         return true;
     }
 

@@ -1,8 +1,5 @@
 package gangway.coordinator.query;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
-import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -23,6 +20,7 @@ import gangway.coordinator.execution.ExportPlanner;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.execution.TableSnapshot;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.coordinator.security.AccessControl;
@@ -42,10 +40,12 @@ import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */

@@ -1,10 +1,10 @@
 package gangway.coordinator.state;
 
-import gangway.coordinator.cluster.CommandFuture;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.CommandFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

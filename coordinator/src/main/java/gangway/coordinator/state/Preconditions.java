@@ -1,24 +1,24 @@
 package gangway.coordinator.state;
 
-import gangway.control.catalog.Worker;
-import gangway.control.catalog.TableHistory;
-import gangway.control.catalog.NamedSnapshot;
-import gangway.columnar.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogChange.Precondition;
 import gangway.control.catalog.Grantees;
+import gangway.control.catalog.NamedSnapshot;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.TableHistory;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
+import gangway.control.catalog.Worker;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.security.Identity;
@@ -274,8 +274,8 @@ public final class Preconditions {
     private void requireUsableSchema(String name) {
         requireSchema(name);
         if (!identity.isAdministrator() && !access.isOpenSchema(name)) {
-            preconditions.add(
-                    new CatalogChange.RequireSchemaPrivilege(identity.team(), name, Privilege.USAGE, identity.userName()));
+            preconditions.add(new CatalogChange.RequireSchemaPrivilege(
+                    identity.team(), name, Privilege.USAGE, identity.userName()));
         }
     }
 
@@ -291,7 +291,8 @@ public final class Preconditions {
 
     /** Skips a location that the transaction has created. */
     private void requireLocation(String name) {
-        long creationVersion = catalog.external().requireLocation(name).attributes().creationVersion();
+        long creationVersion =
+                catalog.external().requireLocation(name).attributes().creationVersion();
         if (isVersion2Active && creationVersion <= committed.version()) {
             preconditions.add(new CatalogChange.RequireLocation(name, creationVersion));
         }
@@ -301,7 +302,10 @@ public final class Preconditions {
     private void requireDroppedTable(long tableId) {
         TableHistory history = catalog.history().tables().get(tableId);
         TableHistory.Drop drop = history == null ? null : history.drop();
-        if (isVersion2Active && history != null && drop != null && drop.timeMicros() <= committed.history().clock().timeMicros()) {
+        if (isVersion2Active
+                && history != null
+                && drop != null
+                && drop.timeMicros() <= committed.history().clock().timeMicros()) {
             preconditions.add(
                     new CatalogChange.RequireDroppedTable(tableId, drop.timeMicros(), drop.name(), history.owner()));
         }
@@ -378,7 +382,8 @@ public final class Preconditions {
             TableDefinition table = catalog.findTable(relationId);
             preconditions.add(
                     table == null
-                            ? new CatalogChange.RequireDefinition(relationId, catalog.hashDefinition(relationId, isVersion2Active), isVersion2Active)
+                            ? new CatalogChange.RequireDefinition(
+                                    relationId, catalog.hashDefinition(relationId, isVersion2Active), isVersion2Active)
                             : new CatalogChange.RequireColumns(relationId, table.name(), table.getTypesByColumnId()));
         }
     }
@@ -390,7 +395,8 @@ public final class Preconditions {
                     catalog.findDependentViews(name).stream()
                             .map(view ->
                                     catalog.hashDefinition(view.definition().id(), isVersion2Active))
-                            .collect(ImmutableSet.toImmutableSet()), isVersion2Active));
+                            .collect(ImmutableSet.toImmutableSet()),
+                    isVersion2Active));
         }
     }
 

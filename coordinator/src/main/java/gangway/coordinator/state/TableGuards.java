@@ -140,8 +140,7 @@ final class TableGuards {
                     CatalogChange.ExternalChange _,
                     CatalogChange.MembershipChange _,
                     CatalogChange.AuditChange _,
-                    CatalogChange.Precondition _ ->
-                List.of();
+                    CatalogChange.Precondition _ -> List.of();
             // These carry the versions that they have read.
             case CatalogChange.AppendWrite _, CatalogChange.LayoutStep _ -> List.of();
         };

@@ -1,6 +1,5 @@
 package gangway.coordinator.state;
 
-import gangway.coordinator.execution.TableSnapshot;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
@@ -17,6 +16,7 @@ import gangway.control.ticket.RequestRecord;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.WriteVerifier;
 import gangway.coordinator.execution.ReadSet;
+import gangway.coordinator.execution.TableSnapshot;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.coordinator.security.AccessControl;
@@ -159,7 +159,8 @@ public final class Transaction {
     public boolean deletesCommittedRows(long tableId) {
         return Iterables.any(
                 Iterables.filter(listChanges(), CatalogChange.AppendWrite.class),
-                write -> write.tableId() == tableId && !write.footprint().deletedIdsByShard().isEmpty());
+                write -> write.tableId() == tableId
+                        && !write.footprint().deletedIdsByShard().isEmpty());
     }
 
     /** Returns the names that the changes give to temporary relations. */

@@ -1,23 +1,16 @@
 package gangway.coordinator.state;
 
-import gangway.coordinator.cluster.CommandFuture;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import gangway.columnar.SqlError;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
-import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.RequestRecord;
-import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.CommandFuture;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.WriteVerifier;
-import gangway.coordinator.execution.TransactionCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +39,8 @@ record TransactionCommitter(ControlPlane controlPlane, WriteVerifier verifier, C
                         request),
                 writes.isEmpty()
                         ? CommandFuture.CATALOG_ADVICE
-                        : "it took effect if ticket %s succeeds".formatted(writes.getLast().ticketId()));
+                        : "it took effect if ticket %s succeeds"
+                                .formatted(writes.getLast().ticketId()));
     }
 
     /** Returns the changes without the lost copies of their files. It skips the writes that this request has only just stored. */

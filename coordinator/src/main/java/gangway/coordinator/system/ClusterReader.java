@@ -1,6 +1,5 @@
 package gangway.coordinator.system;
 
-import gangway.coordinator.cluster.CommandFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -17,6 +16,7 @@ import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.CommandFuture;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.security.Identity;
 import java.time.Duration;

@@ -44,8 +44,8 @@ final class DroppedCommandTest {
         ClusterVersion.activate(ClusterVersion.SUPPORTED.newest());
         manager = new FaultyManager(NodeConfig.createLocal("manager", directory.resolve("manager"), List.of(), 0));
         resources.register(manager::close);
-        NodeConfig config =
-                NodeConfig.createLocal("coordinator", directory.resolve("coordinator"), List.of(manager.getAddress()), 0);
+        NodeConfig config = NodeConfig.createLocal(
+                "coordinator", directory.resolve("coordinator"), List.of(manager.getAddress()), 0);
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
         coordinator = SessionStack.start(

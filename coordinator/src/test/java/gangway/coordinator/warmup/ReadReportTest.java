@@ -28,7 +28,12 @@ final class ReadReportTest {
             NodeConfig config = host.createWarmUpConfig("coordinator", List.of(cluster.getAddress()));
             try (RpcEndpoint endpoint = RpcEndpoint.bind(config);
                     SessionStack coordinator = SessionStack.start(
-                            config, endpoint, null, ResultCache.Options.OFF, /* recordsHistory= */ true, SignOnProviders.NONE);
+                            config,
+                            endpoint,
+                            null,
+                            ResultCache.Options.OFF,
+                            /* recordsHistory= */ true,
+                            SignOnProviders.NONE);
                     InProcessClient client = InProcessClient.connect(coordinator)) {
                 client.runQuery("CREATE TABLE charges (id int)");
                 for (int index = 0; index < 10; index++) {

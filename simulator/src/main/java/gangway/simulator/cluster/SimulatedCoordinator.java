@@ -1,6 +1,5 @@
 package gangway.simulator.cluster;
 
-import gangway.control.catalog.User;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -9,6 +8,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.User;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.layout.CopyPass;
@@ -128,7 +128,8 @@ final class SimulatedCoordinator extends SimulatedNode {
     }
 
     void setPriority(long ticketId, Priority priority) {
-        performEffects(getController().sendConfirmedCommand(allocateRequestId(), new Command.SetPriority(ticketId, priority)));
+        performEffects(
+                getController().sendConfirmedCommand(allocateRequestId(), new Command.SetPriority(ticketId, priority)));
     }
 
     void drainCoordinator() {
@@ -136,11 +137,14 @@ final class SimulatedCoordinator extends SimulatedNode {
     }
 
     void finalizeUpgrade() {
-        performEffects(getController().sendConfirmedCommand(allocateRequestId(), new Command.FinalizeUpgrade(ClusterVersion.SUPPORTED.newest())));
+        performEffects(getController()
+                .sendConfirmedCommand(
+                        allocateRequestId(), new Command.FinalizeUpgrade(ClusterVersion.SUPPORTED.newest())));
     }
 
     void eraseTicket(long ticketId) {
-        performEffects(getController().sendConfirmedCommand(allocateRequestId(), new Command.EraseTickets(List.of(ticketId))));
+        performEffects(
+                getController().sendConfirmedCommand(allocateRequestId(), new Command.EraseTickets(List.of(ticketId))));
     }
 
     void readTicket(long ticketId) {

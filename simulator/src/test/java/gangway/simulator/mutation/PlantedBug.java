@@ -153,8 +153,7 @@ enum PlantedBug {
                         new Edit("catalog/FailureDomains", "countRacks(replicas, Integer.MAX_VALUE) + ", ""));
             case COMMIT_WITHOUT_INTENT ->
                 createEdit("state/CommitProcessor", "tickets.writes::canCommitWrite", "_ -> true");
-            case COMMIT_WITHOUT_LEASE ->
-                createEdit("state/CoordinatorRecord", "requiresLease && !hasLease()", "false");
+            case COMMIT_WITHOUT_LEASE -> createEdit("state/CoordinatorRecord", "requiresLease && !hasLease()", "false");
             case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");
             case UNCOMMITTED_FILES_DELETED ->
                 createEdit("worker/FileCollector", "openWriteIds.contains(file.writeId())", "false");
