@@ -50,6 +50,7 @@ public record PlanIdentity(
                             var _,
                             var _,
                             var _,
+                            var _,
                             var _)) {
                 roots.add(root);
                 outputs.add(output);

@@ -94,6 +94,41 @@ class DistributedAnswerTest {
                 1e9);
     }
 
+    /** The last stage scans no table, but receives the parts of hot keys by shard. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbForHotKeysThatAreSpreadByAnotherColumn(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        List<String> queries = List.of(
+                "SELECT a, b, rank() OVER (PARTITION BY a, c ORDER BY b) AS c FROM t%s",
+                "SELECT a, sum(b) AS b, c FROM t%s GROUP BY a, c",
+                "SELECT a, x.b, y.b AS c FROM t%s x FULL JOIN t%s y USING (a, c)");
+        compareAnswers(
+                random,
+                4 + seed % 5,
+                12,
+                Set.of(),
+                shardCount -> listSpreadLayouts(shardCount, random),
+                seed % 2 == 0 ? 1e9 : Double.NaN,
+                () -> queries.get(random.nextInt(queries.size()))
+                        .formatted(
+                                random.nextInt(RandomRelations.TABLE_COUNT),
+                                random.nextInt(RandomRelations.TABLE_COUNT)));
+    }
+
+    /** The stored rows of the first window keep their shards, and so does the exchange that the join adds to their reader. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbWithConsolidatedReadersOfSpreadRows(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        compareAnswers(
+                random, 4, 12, Set.of(), shardCount -> listSpreadLayouts(shardCount, random), 1e9, () -> """
+                SELECT c AS a, count(*) AS b, max(total) AS c
+                FROM (SELECT *, sum(c) OVER () AS total FROM t%s) x FULL JOIN (SELECT a, b FROM t%s) y USING (a, b) GROUP BY 1
+                """.formatted(
+                        random.nextInt(RandomRelations.TABLE_COUNT), random.nextInt(RandomRelations.TABLE_COUNT)));
+    }
+
     private static void compareAnswers(
             RandomGenerator random,
             int workerCount,
@@ -112,6 +147,26 @@ class DistributedAnswerTest {
             IntFunction<List<Distribution>> layoutFactory,
             double delayNanos)
             throws SQLException {
+        compareAnswers(
+                random,
+                workerCount,
+                shardCount,
+                avoidedWorkers,
+                layoutFactory,
+                delayNanos,
+                () -> new RandomRelations(random).generateQuery(2));
+    }
+
+    /** Runs each query as a read, and as the source of an insertion. */
+    private static void compareAnswers(
+            RandomGenerator random,
+            int workerCount,
+            int shardCount,
+            Set<Integer> avoidedWorkers,
+            IntFunction<List<Distribution>> layoutFactory,
+            double delayNanos,
+            Supplier<String> queries)
+            throws SQLException {
         List<Distribution> layouts = layoutFactory.apply(shardCount);
         FakeCatalog catalog = new FakeCatalog(workerCount);
         catalog.setHostCount(workerCount % 2 == 0 ? workerCount : 1);
@@ -125,19 +180,29 @@ class DistributedAnswerTest {
             }
             // DuckDB's optimizer gives wrong rows for some of these queries, such as EXISTS with <> on a NULL.
             reference.execute("SET threads = 1; PRAGMA disable_optimizer; " + setup);
+            catalog.addTable(
+                    "target",
+                    layouts.getFirst(),
+                    1000,
+                    Stream.of("a", "b", "c")
+                            .map(column -> new FakeCatalog.Column(column, DataType.ofNumeric(18, 2), 100))
+                            .toArray(FakeCatalog.Column[]::new));
             for (int index = 0; index < QUERY_COUNT; index++) {
-                String sql = new RandomRelations(random).generateQuery(2);
-                BoundQuery query = catalog.bindQuery(planner, sql);
-                DistributedPlan plan = query.planDistributed(
-                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> delayNanos));
+                String querySql = queries.get();
+                List<String> expectedRows = formatRows(queryRows(reference, querySql));
+                for (String sql : List.of(querySql, "INSERT INTO target " + querySql)) {
+                    BoundQuery query = catalog.bindQuery(planner, sql);
+                    DistributedPlan plan = query.planDistributed(
+                            new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> delayNanos));
 
-                assertThat(plan.isValid(catalog)).isTrue();
-                Supplier<String> description = () ->
-                        sql + "\n" + setup + "\n" + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of()));
-                DistributedPlan sizedPlan = index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1);
-                assertThat(formatRows(assertDoesNotThrow(() -> cluster.executePlan(sizedPlan), sql)))
-                        .as(description)
-                        .isEqualTo(formatRows(queryRows(reference, sql)));
+                    assertThat(plan.isValid(catalog)).isTrue();
+                    Supplier<String> description = () -> sql + "\n" + setup + "\n"
+                            + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of()));
+                    DistributedPlan sizedPlan = index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1);
+                    assertThat(formatRows(assertDoesNotThrow(() -> cluster.executePlan(sizedPlan), sql)))
+                            .as(description)
+                            .isEqualTo(expectedRows);
+                }
             }
         }
     }
@@ -249,7 +314,7 @@ class DistributedAnswerTest {
     }
 
     private static List<String> formatRows(List<List<@Nullable Object>> rows) {
-        return rows.stream().map(DistributedAnswerTest::formatRow).sorted().toList();
+        return rows.stream().map(row -> formatRow(row.subList(0, 3))).sorted().toList();
     }
 
     private static String formatRow(List<@Nullable Object> row) {

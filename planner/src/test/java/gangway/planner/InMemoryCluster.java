@@ -78,8 +78,10 @@ final class InMemoryCluster {
                     .filter(candidate -> Ints.contains(candidate.producers(), task.worker()))
                     .collect(MoreCollectors.onlyElement());
             TaskHost host = new TaskHost(task, inboxes);
+            // A writer returns the rows that it would store, each followed by its shard.
+            PlanNode root = stage.root() instanceof PlanNode.TableWrite write ? write.input() : stage.root();
             try (TaskExecution execution = new TaskExecution(
-                    stage.root(),
+                    root,
                     group.partitioning(),
                     host,
                     resultsByWorker.computeIfAbsent(task.worker(), _ -> new MaterializedResults()))) {
@@ -87,9 +89,7 @@ final class InMemoryCluster {
                     int[] receivers = worker == Partitioning.NO_WORKER ? group.consumers() : new int[] {worker};
                     assertThat(group.consumers()).isSorted().contains(receivers);
                     for (int receiver : receivers) {
-                        inboxes.putAll(
-                                new Inbox(stage.id(), receiver),
-                                batch.toRows(stage.root().getOutputTypes()));
+                        inboxes.putAll(new Inbox(stage.id(), receiver), batch.toRows(root.getOutputTypes()));
                     }
                 });
             }

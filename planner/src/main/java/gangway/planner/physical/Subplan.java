@@ -334,10 +334,10 @@ record Subplan(
 
     /** Closes the open stage, and returns its id. */
     int finishStage(Partitioning output) {
-        return finishStage(output, null);
+        return finishStage(output, null, 0);
     }
 
-    private int finishStage(Partitioning output, @Nullable RowOrigin origin) {
+    private int finishStage(Partitioning output, @Nullable RowOrigin origin, int consumerShardCount) {
         double rowBytes = getRowBytes();
         return context.addStage(new StageTemplate(
                 node,
@@ -348,6 +348,7 @@ record Subplan(
                 rowBytes,
                 origin,
                 locality.getShardCount(),
+                consumerShardCount,
                 countHashKeys(output)));
     }
 
@@ -366,7 +367,7 @@ record Subplan(
 
     private Subplan addExchange(Partitioning output, @Nullable RowOrigin origin, Locality newLocality) {
         PlanNode source = new ExchangeSource(
-                finishStage(output, origin),
+                finishStage(output, origin, newLocality.getShardCount()),
                 columns.stream().map(Expression::type).toList());
         return new Subplan(
                 context, source, columns, newLocality, rowCount, Costs.estimateTransfer(rowCount, getRowBytes()));

@@ -8,6 +8,7 @@ import gangway.plan.StreamGroup;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.node.PlanNode;
 import gangway.planner.template.StageTemplate;
+import gangway.planner.verification.PhysicalPlanVerifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -76,6 +77,15 @@ final class StageDraft {
         return shardCount;
     }
 
+    /** Returns the number of partitions if the stage's own rows or those of a producer are divided by shard, and otherwise 0. */
+    int getRequiredPartitionCount() {
+        int partitionCount = template.shardCount();
+        for (StageDraft producer : producers) {
+            partitionCount = Math.max(partitionCount, producer.template.consumerShardCount());
+        }
+        return partitionCount;
+    }
+
     /** Returns whether the stage sends or receives hash partitions, with a stream for each pair of tasks. */
     boolean isShuffled() {
         return Stream.concat(Stream.of(this), producers.stream())
@@ -87,14 +97,18 @@ final class StageDraft {
 
     /** Creates one task, which has all partitions. */
     void assignWorker(int worker) {
-        int[] workerMap = new int[Math.max(getShardCount(), template.shardCount())];
+        int sourcePartitionCount = materializedSource == null ? 0 : materializedSource.workerByPartition.length;
+        int[] workerMap = new int[Ints.max(getShardCount(), getRequiredPartitionCount(), sourcePartitionCount)];
         Arrays.fill(workerMap, worker);
         assignWorkers(workerMap, WorkerAssigner.toBitSet(workerMap));
     }
 
     /** Creates one task on each of {@code taskWorkers}, and gives it the shards of its partitions. */
     void assignWorkers(int[] workerByPartition, BitSet taskWorkers) {
-        producers.forEach(producer -> producer.consumerWorkerMap = workerByPartition);
+        for (StageDraft producer : producers) {
+            PhysicalPlanVerifier.verifyConsumer(producer.template, workerByPartition.length);
+            producer.consumerWorkerMap = workerByPartition;
+        }
         this.workerByPartition = workerByPartition;
         workers = taskWorkers.stream().toArray();
         for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {

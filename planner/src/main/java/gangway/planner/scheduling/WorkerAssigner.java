@@ -117,7 +117,7 @@ final class WorkerAssigner {
                 .filter(producer -> !producer.template.output().keyColumns().isEmpty())
                 .sorted(Comparator.comparingDouble(producer -> -producer.template.rowCount()))
                 .toList();
-        int shardCount = stage.template.shardCount();
+        int shardCount = stage.getRequiredPartitionCount();
         if (shardCount == 0) {
             int[] workers = chooseFreeWorkers(stage, eligibleWorkers);
             if (!isAlignmentCheaper(shuffled, workers.length)) {

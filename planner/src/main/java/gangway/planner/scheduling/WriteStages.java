@@ -89,7 +89,7 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
         StageTemplate query = plan.stages().getLast();
         TableWrite tableWrite = new TableWrite(
                 new ExchangeSource(plan.stages().size() - 1, rows.getOutputTypes()), write.table(), write.operation());
-        Partitioning toWriters = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
+        Partitioning.ByShard toWriters = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
         double writeWork = BYTE_WORK * query.rowCount() * query.rowBytes();
         if (write.operation() == TableWrite.Operation.CHANGE) {
             writeWork += CHANGED_ROW_WORK * query.rowCount()
@@ -97,8 +97,7 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
                             * Math.min(query.rowCount(), write.table().getShardCount());
         }
         return List.of(
-                new StageTemplate(
-                        rows, toWriters, query.hasFreeWidth(), query.work(), query.rowCount(), query.rowBytes()),
+                query.withWriterOutput(rows, toWriters, write.table().getShardCount()),
                 new StageTemplate(tableWrite, new Partitioning.Result(), false, writeWork, 0, 0));
     }
 

@@ -1,6 +1,7 @@
 package gangway.planner.verification;
 
 import static com.google.common.base.Preconditions.checkElementIndex;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -22,7 +23,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the column indexes and types of a plan's stages, and that each volatile call occurs once. */
+/** Checks the column indexes, types and partition counts of a plan's stages, and that each volatile call occurs once. */
 public final class PhysicalPlanVerifier {
     private final List<StageTemplate> stages;
     private final CallInventory inventory = new CallInventory();
@@ -38,6 +39,15 @@ public final class PhysicalPlanVerifier {
         PhysicalPlanVerifier verifier = new PhysicalPlanVerifier(stages);
         stages.forEach(stage -> verifier.tableIdsByStage.add(verifier.verifyNode(stage.root())));
         return verifier.inventory;
+    }
+
+    /** Checks that the output of {@code producer} fits a consumer with {@code partitionCount} partitions. */
+    public static void verifyConsumer(StageTemplate producer, int partitionCount) {
+        checkState(
+                producer.consumerShardCount() == 0 || producer.consumerShardCount() == partitionCount,
+                "an exchange routes rows to %s shards, but its consumer has %s partitions",
+                producer.consumerShardCount(),
+                partitionCount);
     }
 
     /** Returns the ids of the tables whose rows reach {@code node}. */
