@@ -8,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import gangway.cli.client.ConnectionOptions;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupOrigin;
@@ -148,10 +149,23 @@ public final class BackupCommand implements Callable<Integer> {
                     "%s of %s tables are damaged or unreadable, so version %s is incomplete, and only the others can be restored from it"
                             .formatted(damagedTableIds.size(), manifest.tables().size(), version));
         }
-        client.sendRequest(new BackupRequest.RecordBackup(requireNonNull(manifest.origin())));
+        recordBackup(client, requireNonNull(manifest.origin()));
         System.out.println("Saved version " + describeVersion(version, manifest));
         if (keptCount != null) {
             System.out.printf("Deleted %s earlier versions%n", repository.pruneVersions(keptCount));
+        }
+    }
+
+    /** The version is complete, so a read-only user's backup succeeds without this write. */
+    private static void recordBackup(BackupClient client, BackupOrigin origin) throws SQLException {
+        try {
+            client.executeSql("SET default_transaction_read_only = off");
+            client.sendRequest(new BackupRequest.RecordBackup(origin));
+        } catch (SQLException exception) {
+            if (!BackupClient.hasState(exception, SqlState.READ_ONLY_SQL_TRANSACTION)) {
+                throw exception;
+            }
+            System.err.println("Cannot update gangway_backup_age_seconds: " + exception.getMessage());
         }
     }
 
@@ -289,7 +303,10 @@ public final class BackupCommand implements Callable<Integer> {
                         tables.stream().mapToLong(BackupTable::rowCount).sum(),
                         tables.size(),
                         copyCount == 0 ? "" : copyCount + " tables of snapshots, ",
-                        manifest.views().size(),
+                        manifest.views().stream()
+                                .filter(view -> !AuditSchema.isHistoryRelation(
+                                        view.definition().name()))
+                                .count(),
                         manifest.teams().size(),
                         manifest.users().size());
     }

@@ -1,5 +1,6 @@
 package gangway.cli.backup;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +17,7 @@ import gangway.plan.external.ExternalUnit;
 import gangway.plan.external.StoredObject;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -79,12 +81,22 @@ record DirectoryStore(Path directory, ConnectionOptions server, BackupClient cli
         Path temporaryFile = Files.createTempFile(directory, key + "-", ".pending");
         try {
             Files.write(temporaryFile, bytes, WRITE, SYNC);
-            Files.move(temporaryFile, directory.resolve(key));
+            createFile(directory.resolve(key), temporaryFile, bytes);
             DiskFiles.syncPath(directory);
         } catch (FileAlreadyExistsException _) {
             // The caller reads the object to learn whose it is.
         } finally {
             Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** Throws {@link FileAlreadyExistsException} if {@code target} exists. A rename would replace it. */
+    private static void createFile(Path target, Path temporaryFile, byte[] bytes) throws IOException {
+        try {
+            Files.createLink(target, temporaryFile);
+        } catch (FileSystemException _) {
+            // Without hard links the creation is still exclusive, and the checksum reveals a partial manifest.
+            Files.write(target, bytes, CREATE_NEW, WRITE, SYNC);
         }
     }
 

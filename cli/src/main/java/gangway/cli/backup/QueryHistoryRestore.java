@@ -79,7 +79,7 @@ final class QueryHistoryRestore {
     }
 
     static boolean isHistoryTable(BackupTable table) {
-        return AuditSchema.containsRelation(table.definition().name());
+        return AuditSchema.isHistoryRelation(table.definition().name());
     }
 
     /** Returns whether the target records a history. The query creates its tables if they are missing. */
@@ -128,9 +128,7 @@ final class QueryHistoryRestore {
                     "the backup of %s is damaged".formatted(table.definition().name()));
         }
         BackupManifest target = BackupCommand.fetchManifest(client);
-        QualifiedName stagedName = new QualifiedName(
-                "pg_temp", client.callFunction("gangway_stage_table(?)", RestoreCommand.encodeDefinition(table)));
-        RestoreCommand.restoreRows(repository.store(), table, shards, stagedName);
+        QualifiedName stagedName = RestoreCommand.stageRows(client, repository.store(), table, shards);
         client.executeSql(CONFLICT_SQL);
         // In the same cluster, a team that was dropped and created again since must not get its predecessor's rows.
         boolean keepsKeys = requireNonNull(manifest.origin()).clusterId()

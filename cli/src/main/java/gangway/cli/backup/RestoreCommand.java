@@ -1,18 +1,12 @@
 package gangway.cli.backup;
 
-import static com.google.common.base.Verify.verify;
-
-import com.google.common.collect.Iterables;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.cli.client.CommitResolver;
 import gangway.cli.client.ConnectionOptions;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.FileId;
 import gangway.coordinator.backup.BackupManifest;
-import gangway.coordinator.backup.BackupRequest;
 import gangway.coordinator.backup.BackupTable;
-import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.external.ExternalUnit.SavedShard;
 import gangway.plan.external.StoredObject;
@@ -20,8 +14,6 @@ import gangway.storage.UnreadableSegmentException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,18 +25,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/**
- * A full restore loads each table into a temporary one, with a commit of its own, and publishes them all in one last
- * transaction. That transaction holds only definitions, so its commit record does not grow with shards and statistics.
- */
+/** Selects a version of a backup, and restores all of it or one table. */
 @Command(name = "restore", description = "Restores a backup, in one transaction, into a cluster of any size.")
 public final class RestoreCommand implements Callable<Integer> {
-    private enum StagingOutcome {
-        LOADED,
-        DAMAGED,
-        OVERSIZED
-    }
-
     @Mixin
     ConnectionOptions server = new ConnectionOptions();
 
@@ -105,10 +88,12 @@ public final class RestoreCommand implements Callable<Integer> {
         manifest = skipsSnapshots ? manifest.withoutSnapshotCopies() : manifest;
         Map<FileId, StoredObject> objects = repository.findSegments(manifest);
         client.executeSql("SET idle_in_transaction_session_timeout = 0");
+        client.executeSql("SET statement_timeout = 0");
+        client.executeSql("SET default_transaction_read_only = off");
         connection.setAutoCommit(false);
-        QueryHistoryRestore history = new QueryHistoryRestore(client, repository, manifest, objects);
         if (selection == null) {
-            restoreEverything(client, repository, version, manifest, objects, history);
+            new FullRestore(client, new CommitResolver(server), repository, manifest, objects)
+                    .restoreVersion(version, skipsQueryHistory);
             System.out.println("Restored version " + BackupCommand.describeVersion(version, manifest));
             return;
         }
@@ -116,17 +101,11 @@ public final class RestoreCommand implements Callable<Integer> {
         QualifiedName name = selection.getNewName(table);
         if (QueryHistoryRestore.isHistoryTable(table)
                 && name.equals(table.definition().name())) {
-            history.mergeTable(table);
+            new QueryHistoryRestore(client, repository, manifest, objects).mergeTable(table);
             return;
         }
-        client.callFunction(
-                "gangway_import_table(?, ?, ?, ?)", encodeDefinition(table), table.getId(), name.schema(), name.name());
-        List<SavedShard> shards = repository.findIntactShards(table, objects);
-        if (shards == null) {
-            throw new IOException("nothing was restored from %s: the table is damaged".formatted(source));
-        }
-        restoreRows(repository.store(), table, shards, name);
-        new CommitResolver(server).commitTransaction(connection);
+        new SingleTableRestore(client, new CommitResolver(server), repository, manifest, objects)
+                .restoreTable(table, name);
         System.out.printf("Restored table %s from version %s%n", name, version);
     }
 
@@ -151,138 +130,23 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private void restoreEverything(
-            BackupClient client,
-            BackupRepository repository,
-            int version,
-            BackupManifest wholeManifest,
-            Map<FileId, StoredObject> objects,
-            QueryHistoryRestore history)
-            throws IOException, SQLException {
-        BackupManifest manifest = wholeManifest.withTables(wholeManifest.tables().stream()
-                .filter(table -> !QueryHistoryRestore.isHistoryTable(table))
-                .toList());
-        // A restored view may read the history, whose tables this creates.
-        boolean recordsHistory = history.isRecordedByTarget();
-        requireUnusedTeamNames(client, manifest.findDroppedTeams());
-        // This finds a conflict before any row is loaded.
-        importDefinitions(client, manifest);
-        // A stopping coordinator would end the session between two transactions that are not chained.
-        client.executeSql("ROLLBACK AND CHAIN");
-        List<QualifiedName> damagedNames = new ArrayList<>();
-        List<QualifiedName> oversizedNames = new ArrayList<>();
-        for (BackupTable table : manifest.tables()) {
-            List<SavedShard> shards = repository.findIntactShards(table, objects);
-            switch (shards == null ? StagingOutcome.DAMAGED : stageTable(client, repository.store(), table, shards)) {
-                case LOADED -> {}
-                case DAMAGED -> damagedNames.add(table.definition().name());
-                case OVERSIZED -> oversizedNames.add(table.definition().name());
-            }
-        }
-        // Pruning deletes the manifest before the segments.
-        if (!damagedNames.isEmpty() && !repository.listVersions().containsKey(version)) {
-            throw new IOException("nothing was restored from %s: version %s was pruned meanwhile"
-                    .formatted(repository.store(), version));
-        }
-        importDefinitions(client, manifest).forEach(System.out::println);
-        for (QualifiedName name : Iterables.concat(damagedNames, oversizedNames)) {
-            boolean isView = Iterables.any(
-                    manifest.views(), view -> view.definition().name().equals(name));
-            client.executeSql("DROP %s %s CASCADE"
-                    .formatted(isView ? "MATERIALIZED VIEW" : "TABLE", Identifiers.quoteName(name)));
-        }
-        new CommitResolver(server).commitTransaction(client.connection());
-        List<QualifiedName> omittedHistoryNames = skipsQueryHistory ? List.of() : history.mergeTables(recordsHistory);
-        List<String> omissions = new ArrayList<>();
-        if (!damagedNames.isEmpty()) {
-            omissions.add("the damaged tables " + damagedNames);
-        }
-        if (!oversizedNames.isEmpty()) {
-            omissions.add("the tables %s that need more memory".formatted(oversizedNames));
-        }
-        List<String> exceptions = new ArrayList<>();
-        if (!omissions.isEmpty()) {
-            exceptions.add(String.join(", ", omissions) + " and the views that read them");
-        }
-        if (!omittedHistoryNames.isEmpty()) {
-            exceptions.add("the history in %s, which --table can add later".formatted(omittedHistoryNames));
-        }
-        if (!exceptions.isEmpty()) {
-            throw new IOException("everything was restored except " + String.join(", and ", exceptions));
-        }
-    }
-
-    /** Prints the reason unless the table was loaded. */
-    private static StagingOutcome stageTable(
-            BackupClient client, BackupStore store, BackupTable table, List<SavedShard> shards) throws SQLException {
-        String stagedName = client.callFunction("gangway_stage_table(?)", encodeDefinition(table));
-        try {
-            restoreRows(store, table, shards, new QualifiedName("pg_temp", stagedName));
-        } catch (SQLException exception) {
-            boolean isDamaged = BackupClient.hasState(exception, SqlState.DATA_CORRUPTED);
-            if (!isDamaged && !BackupClient.hasState(exception, SqlState.OUT_OF_MEMORY)) {
-                throw exception;
-            }
-            System.err.printf(
-                    "Table %s %s: %s%n",
-                    table.definition().name(),
-                    isDamaged ? "is damaged" : "needs more memory than the target has",
-                    exception.getMessage());
-            client.executeSql("ROLLBACK AND CHAIN");
-            return isDamaged ? StagingOutcome.DAMAGED : StagingOutcome.OVERSIZED;
-        }
-        client.executeSql("COMMIT AND CHAIN");
-        return StagingOutcome.LOADED;
-    }
-
-    private static void requireUnusedTeamNames(BackupClient client, Set<String> droppedTeams)
-            throws IOException, SQLException {
-        for (String team : droppedTeams) {
-            if (client.callFunction("EXISTS (SELECT 1 FROM gangway.teams WHERE team = ?)::text", team)
-                    .equals("true")) {
-                throw new IOException(
-                        "nothing was restored: the backup has objects or privileges of the dropped team \"%s\", which the target's team of that name would get; drop that team first"
-                                .formatted(team));
-            }
-        }
-    }
-
-    static void restoreRows(BackupStore store, BackupTable table, List<SavedShard> shards, QualifiedName target)
+    /** Loads the rows of {@code table} into a new temporary table in the current transaction, and returns its name. */
+    static QualifiedName stageRows(BackupClient client, BackupStore store, BackupTable table, List<SavedShard> shards)
             throws SQLException {
+        QualifiedName stagedName =
+                new QualifiedName("pg_temp", client.callFunction("gangway_stage_table(?)", encodeDefinition(table)));
         QualifiedName name = table.definition().name();
-        long rowCount = store.loadTable(table, shards, target);
-        verify(
-                table.isSnapshotCopy() || rowCount == table.rowCount(),
-                "%s received %s rows, but the manifest lists %s",
-                name,
-                rowCount,
-                table.rowCount());
+        long rowCount = store.loadTable(table, shards, stagedName);
+        if (!table.isSnapshotCopy() && rowCount != table.rowCount()) {
+            throw new SQLException(
+                    "%s received %s rows, but the manifest lists %s".formatted(name, rowCount, table.rowCount()),
+                    SqlState.DATA_CORRUPTED.getCode());
+        }
         System.out.printf("%s: %,d rows%n", name, rowCount);
-    }
-
-    /** Returns the server's notes on the settings that it had to change. */
-    @CanIgnoreReturnValue
-    private static List<String> importDefinitions(BackupClient client, BackupManifest manifest) throws SQLException {
-        BackupManifest definitions = manifest.withoutSegments();
-        List<String> notes = new ArrayList<>();
-        for (int objectCount = 0; objectCount < definitions.countObjects(); ) {
-            BackupManifest part = definitions.selectPart(objectCount);
-            client.callFunction("gangway_import_manifest(?)", encodeManifest(part))
-                    .lines()
-                    .forEach(notes::add);
-            objectCount += part.countObjects();
-        }
-        for (BackupRequest request : definitions.listForeignKeyImports()) {
-            client.sendRequest(request);
-        }
-        return notes;
+        return stagedName;
     }
 
     static String encodeDefinition(BackupTable table) {
-        return encodeManifest(BackupManifest.fromTable(table.withoutSegments()));
-    }
-
-    private static String encodeManifest(BackupManifest manifest) {
-        return Base64.getEncoder().encodeToString(manifest.toBytes());
+        return DefinitionImport.encodeManifest(BackupManifest.fromTable(table.withoutSegments()));
     }
 }

@@ -263,6 +263,24 @@ class BackupLimitsTest {
     }
 
     @Test
+    void restoresMoreTablesOfSnapshotsThanOneCommitCanHold() throws Exception {
+        try (TestCluster cluster = startCluster("256m")) {
+            cluster.executeSql("CREATE TABLE wide WITH (shards = 1) AS SELECT " + listColumns("7", 1600) + " LIMIT 0");
+            for (int index = 0; index < 150; index++) {
+                cluster.executeSql("CREATE SNAPSHOT s%s FOR TABLE wide".formatted(index));
+            }
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql("DROP TABLE wide");
+
+            assertThat(runCommand("restore", cluster, "admin", directory).requireSuccess())
+                    .contains("further transactions");
+
+            assertThat(cluster.queryRows("SELECT count(*) FROM pg_tables WHERE tablename = 'wide'"))
+                    .containsExactly("151");
+        }
+    }
+
+    @Test
     void savesAndRestoresAManifestThatExceedsTheMemoryOfAQuery() throws Exception {
         try (TestCluster cluster = startCluster("2g")) {
             cluster.executeSql("CREATE TABLE base AS SELECT 7 AS n", "CREATE VIEW v0 AS TABLE base");

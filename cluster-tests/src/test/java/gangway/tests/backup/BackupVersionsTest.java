@@ -162,9 +162,9 @@ class BackupVersionsTest {
                         readDigest("january_books.charges")))
                 .isEqualTo(expected)
                 .doesNotHaveDuplicates();
-        assertThat(cluster.queryRows("TABLE december_books.dropped")).containsExactly("7|seven");
-        assertThat(cluster.queryRows("SELECT DISTINCT source FROM january_books.charges"))
-                .containsExactly("import");
+        assertThat(cluster.queryRows("TABLE december_books.dropped")).containsExactly("7|seven|hidden");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT source FROM january_books.charges"))
+                .hasMessageContaining("column \"source\" does not exist");
         assertThat(
                         cluster.queryRows(
                                 "SELECT retention_ms FROM gangway.table_history WHERE schema_name = 'books' AND dropped_at IS NULL"))

@@ -36,6 +36,11 @@ public final class AuditSchema {
         return tableId == null ? null : catalog.tables().get(tableId);
     }
 
+    /** Returns whether {@code name} is one of the tables and views that each cluster creates for its history. */
+    public static boolean isHistoryRelation(QualifiedName name) {
+        return STORED_NAMES.contains(name);
+    }
+
     public static boolean containsRelation(QualifiedName name) {
         return name.schema().equals(NAME);
     }

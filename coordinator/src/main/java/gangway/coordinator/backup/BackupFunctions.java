@@ -167,7 +167,7 @@ public final class BackupFunctions {
                 .stageTable(Iterables.getOnlyElement(decodeManifest(arguments).tables()));
     }
 
-    /** {@code gangway_import_table(manifest, table_id, schema, name)}: adds one empty table to the current transaction. */
+    /** {@code gangway_import_table(manifest, table_id, schema, name)}: adds one table, with its staged rows if any, to the current transaction. */
     public String importTable(FunctionArguments arguments) {
         createImporter()
                 .importSingleTable(

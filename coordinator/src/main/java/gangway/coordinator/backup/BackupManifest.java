@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.Hashing;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
@@ -43,7 +44,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of the catalog, without workers, temporary schemas and the views of the query history. Stored as: format version, CRC-32C, record.
+ * One version of the catalog, without workers and temporary schemas. Stored as: format version, CRC-32C, record.
  *
  * @param origin null in backups of 0.5.0 and earlier
  * @param contents null in backups of 0.5.0 and earlier, and in the parts that travel to and from a coordinator
@@ -148,8 +149,7 @@ public record BackupManifest(
                                     table, catalog.history().getHistory(table)))
                             .forEach(builder.tables::add);
                     views.values().stream()
-                            .filter(view ->
-                                    isSavedSchema(view.definition().name().schema()))
+                            .filter(view -> isSavedView(view.definition().name()))
                             .forEach(builder.views::add);
                     builder.teams.addAll(teams.values());
                     builder.users.addAll(users.values());
@@ -161,7 +161,14 @@ public record BackupManifest(
         };
     }
 
-    static boolean isSavedSchema(String name) {
+    /** The views of the query history are saved for their privileges. Release 0.6.0 would try to create them. */
+    private static boolean isSavedView(QualifiedName name) {
+        return AuditSchema.isHistoryRelation(name)
+                ? ClusterVersion.isActive(2)
+                : !CatalogView.isTemporarySchema(name.schema());
+    }
+
+    private static boolean isSavedSchema(String name) {
         return !CatalogView.isTemporarySchema(name) && !name.equals(AuditSchema.NAME);
     }
 
@@ -240,6 +247,16 @@ public record BackupManifest(
         });
     }
 
+    public BackupManifest selectSnapshotCopies() {
+        return build(builder -> {
+            for (BackupTable table : Iterables.filter(tables, BackupTable::isSnapshotCopy)) {
+                String schema = table.definition().name().schema();
+                builder.schemas.put(schema, requireNonNull(schemas.get(schema)));
+                builder.tables.add(table);
+            }
+        });
+    }
+
     /** Returns the requests that add the foreign keys, once all tables exist under their new ids. */
     public List<BackupRequest> listForeignKeyImports() {
         Map<Long, BackupTable> tablesById = Maps.uniqueIndex(tables, BackupTable::getId);
@@ -265,7 +282,25 @@ public record BackupManifest(
      * greater than those of the objects that it refers to.
      */
     public BackupManifest selectPart(int startIndex) {
-        Iterable<BackupManifest> objects = Iterables.concat(
+        List<BackupManifest> selected = new ArrayList<>();
+        long byteCount = 0;
+        for (BackupManifest object : Iterables.skip(iterateObjects(), startIndex)) {
+            byteCount += CODEC.encode(object).length;
+            if (byteCount > PART_BYTES && !selected.isEmpty()) {
+                break;
+            }
+            selected.add(object);
+        }
+        return mergeParts(selected);
+    }
+
+    /** Returns a manifest for each object, after those of the objects that it refers to. */
+    public List<BackupManifest> listObjects() {
+        return ImmutableList.copyOf(iterateObjects());
+    }
+
+    private Iterable<BackupManifest> iterateObjects() {
+        return Iterables.concat(
                 Lists.transform(teams, team -> build(builder -> builder.teams.add(team))),
                 Lists.transform(users, user -> build(builder -> builder.users.add(user))),
                 Lists.transform(locations, location -> build(builder -> builder.locations.add(location))),
@@ -274,16 +309,6 @@ public record BackupManifest(
                         schema -> build(builder -> builder.schemas.put(schema.getKey(), schema.getValue()))),
                 Lists.transform(tables, BackupManifest::fromTable),
                 Lists.transform(sortViews(), view -> build(builder -> builder.views.add(view))));
-        List<BackupManifest> selected = new ArrayList<>();
-        long byteCount = 0;
-        for (BackupManifest object : Iterables.skip(objects, startIndex)) {
-            byteCount += CODEC.encode(object).length;
-            if (byteCount > PART_BYTES && !selected.isEmpty()) {
-                break;
-            }
-            selected.add(object);
-        }
-        return mergeParts(selected);
     }
 
     /** Returns the views, each after those that it reads. */

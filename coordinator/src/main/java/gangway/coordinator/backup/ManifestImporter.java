@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -88,19 +91,41 @@ final class ManifestImporter {
         return name.name();
     }
 
-    /** Gives the staged table its saved name and attributes. Without one, the table is created empty. */
     private void publishTable(BackupTable table) {
         QualifiedName name = table.definition().name();
+        if (AuditSchema.isHistoryRelation(name)) {
+            importHistoryPrivileges(name, table.attributes());
+        } else {
+            publishTable(table, table.definition(), table.attributes());
+        }
+    }
+
+    /** Gives the staged table the name and sequences of {@code target}. Without one, the table is created empty. */
+    private void publishTable(BackupTable table, TableDefinition target, ObjectAttributes attributes) {
+        QualifiedName name = target.name();
         logRestore("TABLE " + name);
         if (transaction.getCatalog().findRelation(getStagedName(table)) instanceof TableDefinition staged) {
-            transaction.addChange(new CatalogChange.AlterTable(staged.applyRename(name)));
+            transaction.addChange(new CatalogChange.AlterTable(
+                    staged.applyRename(name).withConstraints(staged.constraints(), target.sequences())));
             transaction.addChange(new CatalogChange.AlterRelationAttributes(
-                    staged.id(), new AttributeChange.SetOwner(table.attributes().owner())));
-            importRelationAttributes(staged.id(), table.attributes());
+                    staged.id(), new AttributeChange.SetOwner(attributes.owner())));
+            importRelationAttributes(staged.id(), attributes);
         } else {
-            importTable(table.definition(), name, table.attributes());
+            importTable(target, name, attributes);
         }
         importRetention(table, name);
+    }
+
+    /** A target that records a history has its own tables and views for it, which take the backup's grants. */
+    private void importHistoryPrivileges(QualifiedName name, ObjectAttributes attributes) {
+        Long relationId = transaction.getCatalog().relationIds().get(name);
+        if (relationId != null) {
+            logRestore("PRIVILEGES ON " + name);
+            replaceAttributes(
+                    transaction.getCatalog().getRelationAttributes(relationId),
+                    attributes,
+                    change -> transaction.addChange(new CatalogChange.AlterRelationAttributes(relationId, change)));
+        }
     }
 
     private QualifiedName getStagedName(BackupTable table) {
@@ -113,10 +138,9 @@ final class ManifestImporter {
         // A later team with the name of a dropped owner would own the table.
         access.requireTeamExists(table.attributes().owner());
         access.requireSchemaPrivilege(name.schema(), Privilege.CREATE);
-        logRestore("TABLE " + name);
-        importTable(
-                renameSequences(table.definition(), name),
-                name,
+        publishTable(
+                table,
+                renameSequences(table.definition(), name).withIdentity(table.getId(), name),
                 new ObjectAttributes(
                         table.attributes().owner(),
                         Map.of(),
@@ -124,7 +148,6 @@ final class ManifestImporter {
                         0,
                         table.attributes().revokedOwnerPrivileges(),
                         table.attributes().lastValuesBySequenceId()));
-        importRetention(table, name);
     }
 
     /** The original table may still exist, and {@code setval} finds a sequence by its name in the schema. */
@@ -178,7 +201,11 @@ final class ManifestImporter {
                 transaction.addChange(new CatalogChange.CreateTeam(name, TeamOptions.NONE, true));
                 transaction.addChange(new CatalogChange.AlterTeam(
                         name, convertSettings(name, settings), /* waivesStorageLimit= */ true));
-                transaction.addChange(new CatalogChange.SetTeamPaused(name, isPaused));
+                if (isPaused && name.equals(access.identity().team())) {
+                    notes.add("Did not pause the team %s, under which the restore runs".formatted(name));
+                } else {
+                    transaction.addChange(new CatalogChange.SetTeamPaused(name, isPaused));
+                }
                 roles.forEach(role ->
                         transaction.addChange(new CatalogChange.ChangeTeamRole(name, role, /* isGrant= */ true)));
                 transaction.addChange(new CatalogChange.AllowSchemaCreation(name, canCreateSchemas));
@@ -220,14 +247,20 @@ final class ManifestImporter {
         ObjectAttributes existing = transaction.getCatalog().schemas().get(name);
         if (existing == null) {
             transaction.addChange(new CatalogChange.CreateSchema(name, attributes.owner()));
+            importAttributes(attributes, editor);
         } else {
-            editor.accept(new AttributeChange.SetOwner(attributes.owner()));
-            editor.accept(new AttributeChange.GrantPrivileges(
-                    attributes.owner(), existing.revokedOwnerPrivileges(), /* affectsOwner= */ true));
-            existing.privilegesByGrantee()
-                    .forEach((grantee, privileges) ->
-                            editor.accept(new AttributeChange.RevokePrivileges(grantee, privileges)));
+            replaceAttributes(existing, attributes, editor);
         }
+    }
+
+    private static void replaceAttributes(
+            ObjectAttributes existing, ObjectAttributes attributes, Consumer<AttributeChange> editor) {
+        editor.accept(new AttributeChange.SetOwner(attributes.owner()));
+        editor.accept(new AttributeChange.GrantPrivileges(
+                attributes.owner(), existing.revokedOwnerPrivileges(), /* affectsOwner= */ true));
+        existing.privilegesByGrantee()
+                .forEach((grantee, privileges) ->
+                        editor.accept(new AttributeChange.RevokePrivileges(grantee, privileges)));
         importAttributes(attributes, editor);
     }
 
@@ -307,11 +340,19 @@ final class ManifestImporter {
 
     private void importView(View view) {
         ViewDefinition saved = view.definition();
+        if (AuditSchema.isHistoryRelation(saved.name())) {
+            importHistoryPrivileges(saved.name(), view.attributes());
+            return;
+        }
         logRestore("VIEW " + saved.name());
-        ViewDefinition definition = saved.withId(
-                saved.materialization() == null
-                        ? idAllocator.getAsLong()
-                        : requireNonNull(transaction.getCatalog().relationIds().get(saved.name())));
+        Long viewId = saved.materialization() == null
+                ? Long.valueOf(idAllocator.getAsLong())
+                : transaction.getCatalog().relationIds().get(saved.name());
+        if (viewId == null) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_TABLE, "the rows of materialized view %s were omitted".formatted(saved.name()));
+        }
+        ViewDefinition definition = saved.withId(viewId);
         transaction.addChange(
                 new CatalogChange.CreateView(definition, view.attributes().owner()));
         importRelationAttributes(definition.id(), view.attributes());

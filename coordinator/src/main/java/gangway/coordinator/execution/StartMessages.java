@@ -178,10 +178,13 @@ final class StartMessages {
         return messages;
     }
 
-    /** Every write passes here, so none can omit the checks of its table. */
+    /** Every write passes here, so none can omit the checks of its table. A restore takes the rows as they were stored. */
     private List<RowChecker.Check> bindChecks() {
         PlanNode.TableWrite write = plan.findWrite();
-        return write == null || write.storesRowIds() || write.operation() == PlanNode.TableWrite.Operation.DELETE
+        return write == null
+                        || write.storesRowIds()
+                        || write.operation() == PlanNode.TableWrite.Operation.DELETE
+                        || isStagedForRestore(catalog.getTable(write.table().id()))
                 ? List.of()
                 : CheckConstraints.compileChecks(write.table(), specification::session);
     }
@@ -261,7 +264,7 @@ final class StartMessages {
                 stage.id() == 0 ? externalUnitsByWorker.getOrDefault(task.worker(), List.of()) : List.of());
     }
 
-    /** A full restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */
+    /** A restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */
     private static boolean isStagedForRestore(Table table) {
         String schema = table.definition().name().schema();
         return schema.startsWith(QualifiedName.TEMPORARY_SCHEMA)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedCpuNanos 0 if it is unknown
  * @param replicasByShard for a write, the live replicas of each shard that this task may write; otherwise empty
  * @param isCompaction whether the written files replace the scanned ones, so that one is needed even for no rows
- * @param isRestore whether the task writes a table that a full restore has staged
+ * @param isRestore whether the task writes a table that a restore has staged
  * @param maxCopiedBytes if not 0, the report includes the task's output up to this size
  * @param externalUnits the task's part of an {@code ExternalSource}
  */
