@@ -192,6 +192,14 @@ public final class ControlPlane {
         return commit;
     }
 
+    /** Commits {@code changes} that are harmless at any later time, so it repeats them under the next lease, and a caller may stop waiting. */
+    public CompletableFuture<Catalog> commitUnderAnyLease(List<CatalogChange> changes) {
+        return commitTransaction(changes, List.of())
+                .exceptionallyCompose(failure -> SqlError.fromThrowable(failure).equals(Command.REFUSED_WITHOUT_LEASE)
+                        ? synchronizeCatalog().thenCompose(_ -> commitUnderAnyLease(changes))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     private CatalogChange proposeCommitTime() {
         return new CatalogChange.ProposeCommitTime(
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), uptime.elapsed(TimeUnit.MICROSECONDS));

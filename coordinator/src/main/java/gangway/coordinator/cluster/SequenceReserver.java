@@ -101,12 +101,11 @@ public final class SequenceReserver {
             lastValue = sequence.advanceValue(lastValue, requests.get(index).count());
         }
         return controlPlane
-                .commitTransaction(
+                .commitUnderAnyLease(
                         List.of(new CatalogChange.AlterRelationAttributes(
                                 key.tableId(),
                                 new AttributeChange.AdvanceSequence(
-                                        key.sequenceId(), expectedValue, requireNonNull(lastValue)))),
-                        List.of())
+                                        key.sequenceId(), expectedValue, requireNonNull(lastValue)))))
                 .thenApply(_ -> firstValues);
     }
 

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.Blocking;
@@ -46,15 +45,9 @@ public final class TemporarySchemas {
             return;
         }
         try {
-            Blocking.awaitFuture(controlPlane.commitTransaction(changes, List.of()));
+            Blocking.awaitFuture(controlPlane.commitUnderAnyLease(changes));
         } catch (SqlException exception) {
-            if (exception.getError().equals(Command.REFUSED_WITHOUT_LEASE)) {
-                // No session can have this name again, so the drop is as valid under the next lease.
-                Blocking.awaitFuture(controlPlane.synchronizeCatalog());
-                dropSchema(schema);
-            } else {
-                LOG.warn("Cannot drop temporary schema {}: {}", schema, exception.getMessage());
-            }
+            LOG.warn("Cannot drop temporary schema {}: {}", schema, exception.getMessage());
         }
     }
 

@@ -244,7 +244,7 @@ public record PastResolver(
 
     private Catalog commitNothing() {
         return TeamCarriers.callBlocking(
-                () -> session.getCancellation().awaitFuture(getControlPlane().commitTransaction(List.of(), List.of())));
+                () -> session.getCancellation().awaitFuture(getControlPlane().commitUnderAnyLease(List.of())));
     }
 
     private long evaluateTime(Expression time) {

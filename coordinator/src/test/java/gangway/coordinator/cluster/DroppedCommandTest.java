@@ -117,6 +117,15 @@ final class DroppedCommandTest {
                 .hasMessageContaining("has expired");
     }
 
+    @Test
+    void repeatsHarmlessCommitUnderTheNextLease() throws Exception {
+        manager.partitionAt(Command.CommitTransaction.class::isInstance);
+        List<CatalogChange> changes = List.of(new CatalogChange.CreateSchema("repeated", "admin"));
+
+        assertThat(coordinator.queries().getControlPlane().commitUnderAnyLease(changes).get().hasSchema("repeated"))
+                .isTrue();
+    }
+
     private long submitQueuedTicket() throws Exception {
         client.runQuery("CREATE TEAM finance WITH (queue_order = 'fair')");
         client.runQuery("ALTER TEAM finance PAUSE");
