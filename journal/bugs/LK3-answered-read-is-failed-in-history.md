@@ -15,7 +15,7 @@ A read that has returned all rows reports its row count, and waits for the manag
 
 ## What remains
 
-The wait ends after 3 s without a leader, so that a finished read does not depend on the managers. If the coordinator then crashes before it reaches them, the row is still `failed`.
+The wait ends after 3 s without a leader, because running queries are promised to continue without a majority, and no log can then learn the outcome. If the coordinator then crashes before it reaches them, the row is still `failed`.
 
 ## Test
 

@@ -17,7 +17,7 @@ finalization use `sendConfirmedCommand`, which fails if its command was refused.
 
 ## Test
 
-`DroppedCommandTest` drops the command with the lease, and makes the manager ignore it once. Both tests fail with the code from before 57c89404.
+`DroppedCommandTest` drops the command with the lease, and makes the manager ignore it once. They fail without the refusal and the repetition.
 
 ## Cost
 

@@ -23,6 +23,7 @@ import gangway.control.ticket.TicketState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AuditRegistryTest {
     private static final long EXPIRY_MILLIS = Timeouts.LEASE_DURATION_MILLIS + 1_000;
@@ -126,6 +127,18 @@ final class AuditRegistryTest {
 
         assertThat(cluster.getState(ticketId)).isEqualTo(TicketState.FAILED);
         assertThat(listRecords().getLast().end()).isEqualTo(new StatementReport.End(null, 5L, 1));
+    }
+
+    @Test
+    @ExpectedToFail("LK3")
+    void recordsSuccessOfReadWhoseCoordinatorNeverReachesTheManagersAgain() {
+        long ticketId = first.submitTicket(createRead(7, "a"), 1);
+        first.setConnected(false);
+        first.releaseTicket(ticketId);
+        sendReport(first, new StatementReport(7, null, new StatementReport.End(null, 5L, 1)));
+        cluster.advanceTime(EXPIRY_MILLIS);
+
+        assertThat(listRecords().getLast().end().error()).isNull();
     }
 
     @Test

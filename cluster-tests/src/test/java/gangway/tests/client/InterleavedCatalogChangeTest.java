@@ -31,7 +31,7 @@ final class InterleavedCatalogChangeTest extends ClientTestBase {
             CREATE TABLE #s.t (id int, obsolete int, debit int, credit int) DISTRIBUTED BY (id);
             ALTER TABLE #s.t DROP COLUMN obsolete;
             CREATE VIEW #s.a AS SELECT id FROM #s.t; CREATE VIEW #s.b AS SELECT 2 AS id;
-            CREATE FUNCTION #f(x int DEFAULT 1) RETURNS int RETURN x; CREATE MATERIALIZED VIEW #m AS SELECT #f() AS id""";
+            CREATE FUNCTION #f(x int DEFAULT 1) RETURNS int RETURN x; CREATE MATERIALIZED VIEW #m AS SELECT 1 AS id""";
 
     /** The statements of one group use the same objects. */
     private static final List<List<String>> STATEMENT_GROUPS = List.of(

@@ -101,11 +101,10 @@ public final class SequenceReserver {
             lastValue = sequence.advanceValue(lastValue, requests.get(index).count());
         }
         return controlPlane
-                .commitUnderAnyLease(
-                        List.of(new CatalogChange.AlterRelationAttributes(
-                                key.tableId(),
-                                new AttributeChange.AdvanceSequence(
-                                        key.sequenceId(), expectedValue, requireNonNull(lastValue)))))
+                .commitUnderAnyLease(List.of(new CatalogChange.AlterRelationAttributes(
+                        key.tableId(),
+                        new AttributeChange.AdvanceSequence(
+                                key.sequenceId(), expectedValue, requireNonNull(lastValue)))))
                 .thenApply(_ -> firstValues);
     }
 

@@ -122,7 +122,12 @@ final class DroppedCommandTest {
         manager.partitionAt(Command.CommitTransaction.class::isInstance);
         List<CatalogChange> changes = List.of(new CatalogChange.CreateSchema("repeated", "admin"));
 
-        assertThat(coordinator.queries().getControlPlane().commitUnderAnyLease(changes).get().hasSchema("repeated"))
+        assertThat(coordinator
+                        .queries()
+                        .getControlPlane()
+                        .commitUnderAnyLease(changes)
+                        .get()
+                        .hasSchema("repeated"))
                 .isTrue();
     }
 
