@@ -2,8 +2,18 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.columnar.DataType;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.View;
+import gangway.coordinator.backup.BackupManifest;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.FunctionHeader;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.ViewDefinition;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -171,6 +181,55 @@ final class StoredSqlIdentityTest extends ClientTestBase {
         seller.execute("CREATE FUNCTION shared.is_small(integer) RETURNS boolean RETURN true");
 
         seller.assertRows("SELECT count(*) FROM shared.visible", "0");
+    }
+
+    @Test
+    void laterOverloadDoesNotChangeAReturnBodyOfClusterVersion1() throws SQLException {
+        analyst.execute("CREATE FUNCTION shared.get_limit(amount numeric) RETURNS int RETURN 5");
+        ViewDefinition function = new ViewDefinition(
+                        1,
+                        new QualifiedName("shared", "get_old_limit()"),
+                        List.of(new ColumnDefinition(0, "get_old_limit", DataType.INTEGER, true)),
+                        "SELECT get_limit(1)",
+                        List.of("shared"),
+                        List.of())
+                .withFunction(new FunctionHeader(
+                        List.of(),
+                        FunctionHeader.Result.VALUE,
+                        false,
+                        false,
+                        FunctionHeader.Volatility.VOLATILE,
+                        null));
+        BackupManifest manifest = new BackupManifest(
+                Map.of(),
+                List.of(),
+                List.of(new View(function, new ObjectAttributes("finance", Map.of(), Map.of()))),
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                null);
+        client.execute("SELECT gangway_import_manifest('%s')"
+                .formatted(Base64.getEncoder().encodeToString(manifest.toBytes())));
+
+        seller.execute(
+                "CREATE FUNCTION shared.other_limit(integer) RETURNS int RETURN 1000",
+                "ALTER FUNCTION shared.other_limit RENAME TO get_limit");
+
+        analyst.assertRows("SELECT shared.get_old_limit()", "5");
+    }
+
+    @Test
+    void snapshotReadThroughAFunctionKeepsThePastTypes() throws SQLException {
+        analyst.execute(
+                "CREATE TABLE rates AS SELECT 1 AS id, 1.5 AS rate",
+                "CREATE FUNCTION list_rates() RETURNS SETOF rates LANGUAGE sql AS 'TABLE rates'",
+                "CREATE SNAPSHOT before_conversion FOR TABLE rates",
+                "ALTER TABLE rates ALTER rate TYPE int",
+                "SET gangway.snapshot = 'before_conversion'");
+
+        analyst.assertRows("SELECT rate FROM list_rates()", "1.5");
+        client.execute("DROP SNAPSHOT before_conversion");
     }
 
     @Test

@@ -106,6 +106,7 @@ final class StoredQueryTest {
 
             assertThat(findState(owner, "REFRESH MATERIALIZED VIEW counted")).isEqualTo("0A000");
             assertThat(queryRows(owner, "TABLE counted")).containsExactly("7");
+            execute(owner, "DROP FUNCTION count_rows CASCADE");
         }
     }
 

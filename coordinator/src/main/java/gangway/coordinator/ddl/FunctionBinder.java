@@ -7,6 +7,7 @@ import gangway.columnar.SqlException;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.View;
+import gangway.coordinator.pgcatalog.SequenceNames;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.expression.SessionValues;
@@ -66,8 +67,11 @@ final class FunctionBinder {
     }
 
     private FunctionHeader.Parameter bindDefault(FunctionHeader.Parameter parameter) {
-        ColumnDefinition column =
-                new ColumnDefinition(0, parameter.name(), parameter.type(), true).withDefault(parameter.defaultSql());
+        if (parameter.defaultSql() == null) {
+            return parameter;
+        }
+        ColumnDefinition column = new ColumnDefinition(0, parameter.name(), parameter.type(), true)
+                .withDefault(SequenceNames.qualifyNames(parameter.defaultSql(), view));
         try {
             return new FunctionHeader.Parameter(
                     parameter.name(),
@@ -81,7 +85,8 @@ final class FunctionBinder {
 
     private StoredTexts.BoundText bindBody(ViewDefinition function) {
         try {
-            return StoredTexts.bindReturnBody(function, view, sessionValues);
+            return StoredTexts.bindReturnBody(
+                    function.withQuerySql(SequenceNames.qualifyNames(function.querySql(), view)), view, sessionValues);
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0), exception);
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which {@code regclass} literals of a view become dependencies, through which they follow renames. */
 final class RegclassDependencies {
@@ -78,10 +79,10 @@ final class RegclassDependencies {
     /** A literal that names {@code relation} must not form a cycle or outlive a session. */
     static boolean canDependOn(QualifiedName viewName, Relation relation, CatalogView catalog) {
         String schema = relation.name().schema();
-        return (relation instanceof TableDefinition
-                        || (relation instanceof ViewDefinition inner
-                                && !inner.name().equals(viewName)
-                                && !dependsOn(catalog, inner, viewName, new HashSet<>())))
+        ViewDefinition query = findQuery(relation, catalog);
+        return (query == null
+                        ? relation instanceof TableDefinition
+                        : !query.name().equals(viewName) && !dependsOn(catalog, query, viewName, new HashSet<>()))
                 && (schema.equals(viewName.schema()) || !CatalogView.isTemporarySchema(schema));
     }
 
@@ -90,7 +91,16 @@ final class RegclassDependencies {
         return dependent.dependencies().stream()
                 .filter(visitedNames::add)
                 .anyMatch(name -> name.equals(target)
-                        || (catalog.findRelation(name) instanceof ViewDefinition inner
+                        || (findQuery(catalog.findRelation(name), catalog) instanceof ViewDefinition inner
                                 && dependsOn(catalog, inner, target, visitedNames)));
+    }
+
+    /** Returns the definition of a view, a function or a materialized view, and null for anything else. */
+    private static @Nullable ViewDefinition findQuery(@Nullable Relation relation, CatalogView catalog) {
+        return switch (relation) {
+            case ViewDefinition view -> view;
+            case TableDefinition table -> catalog.getCatalog().findMaterializedQuery(table);
+            case null, default -> null;
+        };
     }
 }

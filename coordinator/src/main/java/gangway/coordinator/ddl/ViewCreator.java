@@ -5,6 +5,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
+import gangway.coordinator.pgcatalog.SequenceNames;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.CatalogView;
@@ -70,7 +71,11 @@ final class ViewCreator {
         query.prepared().getReadRelations().forEach(currentView.getAccess()::requireReadable);
         return new StoredQuery(
                 query,
-                StoredTexts.bindQuery(sql, currentView, query.searchPath(), creator.getSessionValues()),
+                StoredTexts.bindQuery(
+                        SequenceNames.qualifyNames(sql, currentView),
+                        currentView,
+                        query.searchPath(),
+                        creator.getSessionValues()),
                 currentView);
     }
 

@@ -6,6 +6,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.SequenceRows.SequenceEntry;
+import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.ObjectName;
@@ -25,13 +26,25 @@ public final class SequenceNames {
 
     /** Returns {@code column} with {@code mapping} applied to each sequence name of its default. */
     public static ColumnDefinition mapNames(ColumnDefinition column, UnaryOperator<String> mapping) {
-        String sql = column.defaultSql();
-        if (sql == null || !FUNCTION_NAME.matcher(sql).find()) {
-            return column;
+        return column.defaultSql() == null ? column : column.withDefault(mapNames(column.defaultSql(), mapping));
+    }
+
+    /** Gives each name of an existing sequence in {@code sql}, a new view or function, the schema that it has in {@code view}. */
+    public static String qualifyNames(String sql, CatalogView view) {
+        return mapNames(
+                sql,
+                text -> SequenceRows.findSequence(view, SqlParser.parseQualifiedName(text))
+                        .map(SequenceEntry::formatName)
+                        .orElse(text));
+    }
+
+    private static String mapNames(String sql, UnaryOperator<String> mapping) {
+        if (!FUNCTION_NAME.matcher(sql).find()) {
+            return sql;
         }
         SqlEditor editor = new SqlEditor(sql);
         editor.replaceSequenceNames(mapping);
-        return column.withDefault(editor.buildText());
+        return editor.buildText();
     }
 
     /** Returns whether a default of {@code table} has the sequence name {@code text}, and that has no schema. */

@@ -135,7 +135,11 @@ public final class FunctionBodyAnalyzer {
         }
         return analyzeInFunction(() -> {
             Scope blockScope = scope.createBlock(Clause.FROM);
+            int convertedColumnCount = context.convertedColumnCount;
             AnalyzedQuery query = analyzeQuery(blockScope);
+            // The rows of a past table keep their types, because a cast to the present ones could round them.
+            boolean hasPastTypes = context.convertedColumnCount > convertedColumnCount
+                    && StoredFunctions.findResultRelation(function, context.relations) != null;
             Expression argumentUse = createArgumentUse(createSublink(query.query(), query));
             // Only in the block of the volatile call can the condition make that call run for each outer row.
             Source source = new FromAnalyzer(context, blockScope)
@@ -151,7 +155,7 @@ public final class FunctionBodyAnalyzer {
             List<Expression> values = Streams.zip(
                             Field.getValues(source.namespace().fields()).stream(),
                             columns.stream(),
-                            FunctionBodyAnalyzer::convertResult)
+                            (value, column) -> hasPastTypes ? value : convertResult(value, column))
                     .toList();
             return nameColumns(QueryTree.Select.of(blockScope.block().level, source.item(), condition, values), values);
         });
