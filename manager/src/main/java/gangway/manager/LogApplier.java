@@ -6,9 +6,12 @@ import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
+import gangway.control.state.StateMemory;
 import gangway.migration.ReleasedState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class LogApplier {
     private record Proposal(LogEntry entry, byte[] bytes) {}
 
+    /** Beside a state of up to this size, the heap has room for one that is at its limit. */
+    private static final long MAX_SMALL_STATE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private final ManagerController controller;
     private final AdmissionRepair repair = new AdmissionRepair();
     private long erasureCount;
     private @Nullable Proposal latestProposal;
     private @Nullable ReleasedState releasedState;
     private boolean isSnapshotRequired;
+    private volatile boolean isStateLarge;
 
     LogApplier(ManagerController controller) {
         this.controller = controller;
@@ -75,6 +82,7 @@ final class LogApplier {
         List<OutboundMessage> messages = controller.applyEntry(entry, nowMillis);
         erasureCount += controller.getState().getErasureCount() - previousErasureCount;
         repair.addEntry(controller.getState(), bytes);
+        updateStateSize();
         return messages;
     }
 
@@ -111,18 +119,37 @@ final class LogApplier {
         return encoder;
     }
 
-    /** Decodes {@code snapshot}, on any thread. The returned action replaces the state with it. */
+    /**
+     * Decodes {@code snapshot}, on any thread. The returned action replaces the state with it. If the heap may not hold both states,
+     * that action discards the old one and then decodes, so the manager pauses for that long.
+     */
     Runnable prepareRestore(byte[] snapshot) {
         if (!StateEncoding.hasCurrentFormat(snapshot)) {
             ReleasedState decoded = new ReleasedState(snapshot);
             return () -> releasedState = decoded;
         }
-        ClusterStateMachine state = new ClusterStateMachine(StateEncoding.decodeSnapshot(snapshot));
-        return () -> {
-            controller.restoreState(state);
-            repair.setCheckpoint(() -> StateEncoding.decodeSnapshot(snapshot));
-            releasedState = null;
-            isSnapshotRequired = false;
-        };
+        if (isStateLarge) {
+            return () -> {
+                controller.restoreState(new ClusterStateMachine());
+                restoreState(new ClusterStateMachine(StateEncoding.decodeSnapshot(snapshot)), snapshot);
+            };
+        }
+        // The action outlives this state, so it must not keep a reference to it.
+        AtomicReference<@Nullable ClusterStateMachine> state =
+                new AtomicReference<>(new ClusterStateMachine(StateEncoding.decodeSnapshot(snapshot)));
+        return () -> restoreState(Objects.requireNonNull(state.getAndSet(null)), snapshot);
+    }
+
+    private void restoreState(ClusterStateMachine state, byte[] snapshot) {
+        controller.restoreState(state);
+        repair.setCheckpoint(() -> StateEncoding.decodeSnapshot(snapshot));
+        releasedState = null;
+        isSnapshotRequired = false;
+        updateStateSize();
+    }
+
+    private void updateStateSize() {
+        StateMemory memory = controller.getState().getMemory();
+        isStateLarge = memory.getDurableBytes() + memory.getTransientBytes() > MAX_SMALL_STATE_BYTES;
     }
 }

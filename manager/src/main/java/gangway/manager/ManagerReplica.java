@@ -26,7 +26,8 @@ record ManagerReplica(
         implements Closeable {
     static final int SNAPSHOT_INTERVAL = 1 << 15;
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
-    private static final long COMPACTION_BYTES = 16 << 20;
+    private static final long COMPACTION_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
             throws IOException {

@@ -32,8 +32,6 @@ final class RecoverableLog {
     private static boolean isAbsent(Snapshot snapshot, int member) {
         return snapshot.position().index() > 0
                 && StateEncoding.hasCurrentFormat(snapshot.state())
-                && StateEncoding.decodeSnapshot(snapshot.state())
-                        .absentManagers()
-                        .containsKey(member);
+                && StateEncoding.readAbsentMembers(snapshot.state()).contains(member);
     }
 }

@@ -9,6 +9,8 @@ import gangway.rpc.codec.ByteReader;
 import gangway.rpc.codec.ByteWriter;
 import gangway.rpc.codec.Codec;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The encoding of log entries and snapshots. Format version 2 has only the record, whose first byte is never 0.
@@ -17,7 +19,8 @@ import java.util.Arrays;
  * int8 0 | int8 format version | record
  * </pre>
  *
- * <p>The format version rises with the cluster version, so that an earlier release decodes no further.
+ * <p>The format version rises with the cluster version, so that an earlier release decodes no further. From cluster version 2 on,
+ * the number and the ids of the absent managers precede the record of a snapshot.
  */
 final class StateEncoding {
     private static final int HEADER_BYTES = 2;
@@ -32,11 +35,21 @@ final class StateEncoding {
     }
 
     static byte[] encodeEntry(LogEntry entry) {
-        return encodeRecord(ENTRY_CODEC, entry, entry.clusterVersion());
+        ByteWriter writer = new ByteWriter(0);
+        writeHeader(writer, entry.clusterVersion());
+        ENTRY_CODEC.write(writer, entry);
+        return Arrays.copyOf(writer.getArray(), writer.getLength());
     }
 
     static byte[] encodeSnapshot(ClusterSnapshot snapshot) {
-        return encodeRecord(SNAPSHOT_CODEC, snapshot, snapshot.clusterVersion());
+        return ByteWriter.collectBytes(writer -> {
+            writeHeader(writer, snapshot.clusterVersion());
+            if (snapshot.clusterVersion() >= 2) {
+                writer.writeUnsigned(snapshot.absentManagers().size());
+                snapshot.absentManagers().keySet().forEach(writer::writeUnsigned);
+            }
+            SNAPSHOT_CODEC.write(writer, snapshot);
+        });
     }
 
     static LogEntry decodeEntry(byte[] bytes) {
@@ -44,7 +57,7 @@ final class StateEncoding {
     }
 
     static ClusterSnapshot decodeSnapshot(byte[] bytes) {
-        return SNAPSHOT_CODEC.read(openRecord(bytes));
+        return SNAPSHOT_CODEC.read(openSnapshot(bytes));
     }
 
     /** Accepts an entry of either format version. */
@@ -54,25 +67,49 @@ final class StateEncoding {
 
     /** Decodes only the first component of a snapshot, which is the cluster id in either format version. */
     static long readClusterId(byte[] snapshot) {
-        ByteReader reader = openRecord(snapshot);
+        ByteReader reader = openSnapshot(snapshot);
         reader.readUnsigned(); // The component count.
         return reader.readSigned();
     }
 
     /** Decodes only the second component of a snapshot of the current format version. */
     static long readStateIndex(byte[] snapshot) {
-        ByteReader reader = openRecord(snapshot);
+        ByteReader reader = openSnapshot(snapshot);
         reader.readUnsigned(); // The component count.
         reader.readSigned(); // The cluster id.
         return reader.readSigned();
     }
 
-    private static byte[] encodeRecord(Codec<?> codec, Record value, int clusterVersion) {
-        ByteWriter writer = new ByteWriter(0);
+    /** Returns the keys of {@link ClusterSnapshot#absentManagers}. From cluster version 2 on, that needs no second copy of the state. */
+    static Set<Integer> readAbsentMembers(byte[] snapshot) {
+        return listsAbsentMembers(snapshot)
+                ? readMembers(openRecord(snapshot))
+                : decodeSnapshot(snapshot).absentManagers().keySet();
+    }
+
+    private static void writeHeader(ByteWriter writer, int clusterVersion) {
         writer.writeByte(0);
         writer.writeByte(FORMAT_VERSION_OFFSET + Math.max(clusterVersion, ClusterVersion.FIRST));
-        codec.write(writer, value);
-        return Arrays.copyOf(writer.getArray(), writer.getLength());
+    }
+
+    private static boolean listsAbsentMembers(byte[] snapshot) {
+        return hasCurrentFormat(snapshot) && Byte.toUnsignedInt(snapshot[1]) - FORMAT_VERSION_OFFSET >= 2;
+    }
+
+    private static Set<Integer> readMembers(ByteReader reader) {
+        Set<Integer> members = new HashSet<>();
+        for (long remainingCount = reader.readUnsigned(); remainingCount > 0; remainingCount--) {
+            members.add((int) reader.readUnsigned());
+        }
+        return members;
+    }
+
+    private static ByteReader openSnapshot(byte[] snapshot) {
+        ByteReader reader = openRecord(snapshot);
+        if (listsAbsentMembers(snapshot)) {
+            readMembers(reader);
+        }
+        return reader;
     }
 
     private static ByteReader openRecord(byte[] bytes) {

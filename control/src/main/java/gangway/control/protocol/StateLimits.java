@@ -21,9 +21,12 @@ public record StateLimits(long stateBytes, long catalogBytes) {
     /** The rest is for the log, messages, commits in transit and the collector. */
     private static final int USABLE_HEAP_PERCENT = 70;
 
+    /** A snapshot is one array of under 2 GiB, and takes at most two fifths of the state's size. */
+    private static final long MAX_BYTES = 4_608L << 20;
+
     /** Returns the limit for a node with a heap of {@code heapBytes}. */
     public static long computeLimitBytes(long heapBytes) {
-        return Math.max(heapBytes / 2, heapBytes - BASE_HEAP_BYTES) / 100 * USABLE_HEAP_PERCENT;
+        return Math.min(MAX_BYTES, Math.max(heapBytes / 2, heapBytes - BASE_HEAP_BYTES) / 100 * USABLE_HEAP_PERCENT);
     }
 
     /** Returns the lower of each limit. */

@@ -2,6 +2,7 @@ package gangway.coordinator.state;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.Values;
@@ -24,8 +25,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the definitions that one team adds to the catalog, which every manager and coordinator holds in its heap.
- * Commits through other coordinators are noticed within seconds. Thread-safe.
+ * Bounds the definitions that one transaction changes. Before cluster version 2, from which the managers bound the whole catalog, or
+ * if {@code gangway.definition_limit} is set, it also bounds those that one team owns. Commits through other coordinators are noticed within seconds. Thread-safe.
  */
 public final class DefinitionLimits {
     private static final String LIMIT_PROPERTY = "gangway.definition_limit";
@@ -61,6 +62,9 @@ public final class DefinitionLimits {
     void checkCommit(Catalog catalog, String team, long addedBytes, long maxCommitBytes) {
         // The managers admit no query while they apply a commit.
         checkLimit("one transaction", addedBytes, limitBytes / 4);
+        if (ClusterVersion.isActive(2) && System.getProperty(LIMIT_PROPERTY) == null) {
+            return;
+        }
         // With its statistics, a column takes six times COLUMN_BYTES, so the default limit follows the managers' heap.
         long maxTeamBytes =
                 System.getProperty(LIMIT_PROPERTY) == null ? Math.min(limitBytes, maxCommitBytes * 2 / 3) : limitBytes;

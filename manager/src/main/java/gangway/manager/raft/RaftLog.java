@@ -31,6 +31,9 @@ final class RaftLog implements RaftStore {
     /** An entry's size in memory, apart from its payload. */
     private static final int ENTRY_OVERHEAD_BYTES = 100;
 
+    /** The heap may hold four times the log size that causes a snapshot, which is thereby half of that snapshot's size. */
+    private static final int SNAPSHOT_DIVISOR = 8;
+
     private final RaftStorage storage;
     private final RaftHost host;
     private final WriteQueue writes;
@@ -144,11 +147,13 @@ final class RaftLog implements RaftStore {
     }
 
     /**
-     * Returns how many times the log is as large as both {@code minimumBytes} and the snapshot, or 0 during a compaction.
-     * Comparing with the snapshot limits the cost of snapshots to that of writing the log.
+     * Returns how many times the log is as large as both {@code minimumBytes} and a fraction of the snapshot, or 0 during a
+     * compaction. Comparing with the snapshot limits the cost of snapshots to a multiple of that of writing the log.
      */
     long getGrowthFactor(long minimumBytes) {
-        return pendingSnapshot == null ? appendedBytes / Math.max(minimumBytes, snapshot.state().length + 1) : 0;
+        return pendingSnapshot == null
+                ? appendedBytes / Math.max(minimumBytes, snapshot.state().length / SNAPSHOT_DIVISOR + 1)
+                : 0;
     }
 
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */

@@ -14,6 +14,7 @@ final class SnapshotReceiver {
     private final int leaderTerm;
     private final LogPosition position;
     private final List<byte[]> chunks = new ArrayList<>();
+    private int chunkCount;
     private @Nullable CompletableFuture<SnapshotContents> contents;
 
     SnapshotReceiver(RaftLog log, RaftHost host, SnapshotTransfer offer) {
@@ -31,22 +32,30 @@ final class SnapshotReceiver {
     }
 
     int getNextChunkIndex() {
-        return chunks.size();
+        return chunkCount;
     }
 
     /** Adds the chunk if it is the next one. Returns the snapshot once it is durable and decoded, otherwise null. */
     @Nullable
     SnapshotContents receiveChunk(SnapshotTransfer transfer) {
-        if (transfer.bytes() != null && transfer.chunkIndex() == chunks.size()) {
+        if (transfer.bytes() != null && transfer.chunkIndex() == chunkCount && contents == null) {
+            chunkCount++;
             chunks.add(transfer.bytes());
             if (transfer.isLast()) {
                 contents = log.storeInBackground(
                         position,
                         transfer.membership(),
-                        () -> Bytes.concat(chunks.toArray(byte[][]::new)),
+                        this::concatenateChunks,
                         snapshot -> SnapshotContents.decodeState(snapshot.state(), transfer.membership(), host));
             }
         }
         return contents != null && contents.isDone() ? contents.join() : null;
+    }
+
+    /** Frees the chunks, so that the decoded state has their heap. */
+    private byte[] concatenateChunks() {
+        byte[] state = Bytes.concat(chunks.toArray(byte[][]::new));
+        chunks.clear();
+        return state;
     }
 }

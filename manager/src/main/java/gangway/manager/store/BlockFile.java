@@ -57,7 +57,7 @@ final class BlockFile implements Closeable {
     }
 
     /** Creates or overwrites {@code temporaryFile} with one block, and opens it for appending. */
-    static BlockFile createFile(Path temporaryFile, byte[] payload) throws IOException {
+    static BlockFile createFile(Path temporaryFile, List<ByteBuffer> payload) throws IOException {
         BlockFile blockFile = new BlockFile(temporaryFile);
         try {
             // The sync of one large write would delay those of the log on the same disk.
@@ -82,40 +82,46 @@ final class BlockFile implements Closeable {
 
     /** Appends a block durably. */
     void appendBlock(byte[] payload) throws IOException {
-        writeBlock(payload, /* syncsEachPart= */ false);
+        writeBlock(List.of(ByteBuffer.wrap(payload)), /* syncsEachPart= */ false);
     }
 
-    private void writeBlock(byte[] payload, boolean syncsEachPart) throws IOException {
+    private void writeBlock(List<ByteBuffer> payload, boolean syncsEachPart) throws IOException {
         writeBytes(createHeader(payload), endOffset, syncsEachPart);
-        writeBytes(payload, endOffset + HEADER_BYTES, syncsEachPart);
-        endOffset += HEADER_BYTES + payload.length;
+        long offset = endOffset + HEADER_BYTES;
+        for (ByteBuffer part : payload) {
+            writeBytes(part, offset, syncsEachPart);
+            offset += part.remaining();
+        }
+        endOffset = offset;
         if (endOffset + HEADER_BYTES > allocatedBytes) {
             // Overwriting allocated zeros needs no file system journal commit when it is synchronized.
-            writeBytes(new byte[PREALLOCATION_BYTES], endOffset, syncsEachPart);
+            writeBytes(ByteBuffer.allocate(PREALLOCATION_BYTES), endOffset, syncsEachPart);
             allocatedBytes = endOffset + PREALLOCATION_BYTES;
         }
         channel.force(false);
     }
 
-    private static byte[] createHeader(byte[] payload) {
+    private static ByteBuffer createHeader(List<ByteBuffer> payload) {
         byte[] header = new byte[HEADER_BYTES];
         ByteBuffer fields = ByteBuffer.wrap(header)
                 .putInt(MAGIC)
                 .putInt(0)
                 .putInt(LogEntry.CURRENT_FORMAT_VERSION)
-                .putInt(payload.length);
-        fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
-        return header;
+                .putInt(Math.toIntExact(
+                        payload.stream().mapToLong(ByteBuffer::remaining).sum()));
+        return fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload))
+                .rewind();
     }
 
-    private void writeBytes(byte[] bytes, long fileOffset, boolean syncsEachPart) throws IOException {
+    private void writeBytes(ByteBuffer bytes, long fileOffset, boolean syncsEachPart) throws IOException {
         int writtenBytes = 0;
-        while (writtenBytes < bytes.length) {
+        while (writtenBytes < bytes.remaining()) {
             if (syncsEachPart && writtenBytes > 0) {
                 channel.force(false);
             }
-            int length = Math.min(PREALLOCATION_BYTES, bytes.length - writtenBytes);
-            writtenBytes += channel.write(ByteBuffer.wrap(bytes, writtenBytes, length), fileOffset + writtenBytes);
+            int length = Math.min(PREALLOCATION_BYTES, bytes.remaining() - writtenBytes);
+            writtenBytes +=
+                    channel.write(bytes.slice(bytes.position() + writtenBytes, length), fileOffset + writtenBytes);
         }
     }
 
@@ -151,7 +157,7 @@ final class BlockFile implements Closeable {
             return null;
         }
         byte[] payload = Arrays.copyOfRange(bytes, offset + HEADER_BYTES, offset + HEADER_BYTES + length);
-        if (computeChecksum(bytes, offset, payload) != block.getInt(CHECKSUM_OFFSET)) {
+        if (computeChecksum(bytes, offset, List.of(ByteBuffer.wrap(payload))) != block.getInt(CHECKSUM_OFFSET)) {
             return null;
         }
         int version = block.getInt(VERSION_OFFSET);
@@ -162,10 +168,10 @@ final class BlockFile implements Closeable {
         return payload;
     }
 
-    private static int computeChecksum(byte[] bytes, int headerOffset, byte[] payload) {
+    private static int computeChecksum(byte[] bytes, int headerOffset, List<ByteBuffer> payload) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, headerOffset + VERSION_OFFSET, HEADER_BYTES - VERSION_OFFSET);
-        checksum.update(payload);
+        payload.forEach(part -> checksum.update(part.duplicate()));
         return (int) checksum.getValue();
     }
 

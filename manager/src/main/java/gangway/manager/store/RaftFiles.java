@@ -16,9 +16,11 @@ import gangway.manager.store.LogFileRecord.Block;
 import gangway.manager.store.LogFileRecord.Entries;
 import gangway.manager.store.LogFileRecord.Header;
 import gangway.manager.store.LogFileRecord.StateChange;
+import gangway.rpc.codec.ByteWriter;
 import gangway.rpc.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -203,7 +205,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
     @Override
     public synchronized void writeSnapshot(Snapshot snapshot) throws IOException {
         if (snapshot.position().index() > snapshotPosition.index()) {
-            writeFile(snapshotFile, SNAPSHOT_CODEC.encode(snapshot));
+            writeFile(snapshotFile, SNAPSHOT_CODEC, snapshot);
             snapshotPosition = snapshot.position();
         }
     }
@@ -216,7 +218,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
 
     @Override
     public void writeRecoveryLog(StoredState log) throws IOException {
-        writeFile(recoveryLogFile, RECOVERY_LOG_CODEC.encode(log));
+        writeFile(recoveryLogFile, RECOVERY_LOG_CODEC, log);
     }
 
     @Override
@@ -247,8 +249,11 @@ public final class RaftFiles implements RaftStorage, Closeable {
         return target.resolveSibling(target.getFileName() + ".tmp");
     }
 
-    private static void writeFile(Path target, byte[] payload) throws IOException {
-        try (BlockFile file = BlockFile.createFile(getTemporaryFile(target), payload)) {
+    /** Does not copy the encoded state that {@code value} contains. */
+    private static void writeFile(Path target, Codec<?> codec, Record value) throws IOException {
+        ByteWriter writer = new ByteWriter(0, /* sharesArrays= */ true);
+        codec.write(writer, value);
+        try (BlockFile file = BlockFile.createFile(getTemporaryFile(target), writer.listParts())) {
             file.replaceFile(target);
         }
     }
@@ -307,7 +312,10 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private NextLog createLog(String fileName, LogPosition base, List<RaftEntry> entries) throws IOException {
         Header header = new Header(members, base, ThreadLocalRandom.current().nextLong(), self);
         byte[] block = BLOCK_CODEC.encode(new Block(List.of(header, new Entries(base.index() + 1, entries))));
-        return new NextLog(header, entries, BlockFile.createFile(logFile.resolveSibling(fileName), block));
+        return new NextLog(
+                header,
+                entries,
+                BlockFile.createFile(logFile.resolveSibling(fileName), List.of(ByteBuffer.wrap(block))));
     }
 
     private static void discardLog(@Nullable NextLog log) throws IOException {

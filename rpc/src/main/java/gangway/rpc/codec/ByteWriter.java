@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growing output buffer. */
 public final class ByteWriter {
@@ -12,8 +14,14 @@ public final class ByteWriter {
 
     private static final int MIN_SHARED_BYTES = 512;
 
+    /** Takes the buffer's contents whenever it is full. */
+    private interface Sink {
+        void writePart(byte[] bytes, int length);
+    }
+
     private final boolean sharesArrays;
     private final List<ByteBuffer> finishedParts = new ArrayList<>();
+    private @Nullable Sink sink;
     private int partOffset;
     private byte[] bytes;
     private int length;
@@ -28,6 +36,22 @@ public final class ByteWriter {
         this.sharesArrays = sharesArrays;
         bytes = new byte[reservedBytes + INITIAL_CAPACITY];
         length = reservedBytes;
+    }
+
+    /** Runs {@code producer} twice, first to count its bytes, so that a large output exists only once. It must not grow between. */
+    public static byte[] collectBytes(Consumer<ByteWriter> producer) {
+        long[] byteCount = {0};
+        streamBytes(producer, (_, partLength) -> byteCount[0] += partLength);
+        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(byteCount[0]));
+        streamBytes(producer, (part, partLength) -> output.put(part, 0, partLength));
+        return output.hasRemaining() ? Arrays.copyOf(output.array(), output.position()) : output.array();
+    }
+
+    private static void streamBytes(Consumer<ByteWriter> producer, Sink sink) {
+        ByteWriter writer = new ByteWriter(0);
+        writer.sink = sink;
+        producer.accept(writer);
+        sink.writePart(writer.bytes, writer.length);
     }
 
     /** Returns the backing array, which is valid up to {@link #getLength}. */
@@ -103,6 +127,10 @@ public final class ByteWriter {
 
     /** Makes room for at least {@code additionalBytes}. */
     private void ensureCapacity(int additionalBytes) {
+        if (sink != null && additionalBytes > bytes.length - length) {
+            sink.writePart(bytes, length);
+            length = 0;
+        }
         if (additionalBytes > bytes.length - length) {
             int requiredCapacity = Math.addExact(length + INITIAL_CAPACITY, additionalBytes);
             bytes = Arrays.copyOf(bytes, Math.max(requiredCapacity, 2 * bytes.length));
