@@ -3,12 +3,15 @@ package gangway.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.StateSizes;
 import gangway.control.catalog.TeamOptions;
@@ -17,7 +20,9 @@ import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.StateLimits;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -157,6 +162,27 @@ final class StateMemoryTest {
 
         assertThat(driver.warnings).isNotEmpty().allMatch(warning -> warning.contains(LARGE_TEAM));
         assertThat(driver.getCatalog().history().tables()).containsKey(smallTableId);
+    }
+
+    @Test
+    void pastReadsArePlannedWithTheLatestStatisticsOnceTheStateIsLarge() {
+        for (int step = 1; step <= 20; step++) {
+            growState(Growth.SNAPSHOTS_OF_RELOADS, step);
+        }
+        driver.reloadTable(tableId, 500);
+        long initialBytes = driver.getMemory().getDurableBytes();
+
+        driver.expireHistory();
+
+        assertThat(driver.getMemory().getDurableBytes()).isLessThan(initialBytes / 4);
+        Catalog catalog = driver.getCatalog();
+        TableDefinition present = catalog.getTable(tableId).definition();
+        long timeMicros = catalog.history().snapshots().get("name_1").timeMicros();
+        PastTable past = PastTable.create(present, timeMicros);
+        assertThat(PastTables.addTables(catalog, catalog, List.of(past))
+                        .getColumnStatistics(past.definition().id(), 0)
+                        .valueBytes())
+                .isCloseTo(8_000L, withinPercentage(5));
     }
 
     @Test

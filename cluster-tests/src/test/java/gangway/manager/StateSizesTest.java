@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 final class StateSizesTest {
     private static final int TOTAL_SAMPLE_BYTES = 1 << 20;
 
-    /** The limit leaves 30% of the heap free. */
+    /** The limit leaves a quarter of the heap free. */
     private static final double MAX_RATIO = 1.3;
 
     private static final double MIN_RATIO = 0.4;

@@ -1,12 +1,17 @@
 package gangway.tests.isolation;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gangway.tests.fixture.TestCluster;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Grows the catalog beyond a manager's heap, in commits that are each within the limit. */
@@ -16,14 +21,7 @@ final class CatalogHeapTest {
 
     @Test
     void refusesAnAdministratorsDefinitionsBeforeTheManagerExits() throws Exception {
-        try (TestCluster cluster = TestCluster.startWithEnvironment(
-                Map.of("GANGWAY_MANAGER_JAVA_OPTIONS", "-Xms64m -Xmx128m"),
-                "--managers",
-                1,
-                "--coordinators",
-                1,
-                "--workers",
-                1)) {
+        try (TestCluster cluster = startCluster()) {
             ProcessHandle manager = cluster.getNode("manager-0").findProcess().orElseThrow();
 
             CompletableFuture<String> sqlState =
@@ -34,6 +32,41 @@ final class CatalogHeapTest {
                             .join())
                     .isEqualTo("54000");
         }
+    }
+
+    @Test
+    void limitsATeamsColumnsToThoseWhoseStatisticsTheManagerCanHold() throws Exception {
+        try (TestCluster cluster = startCluster();
+                Connection connection = cluster.openConnection(0, "modeler");
+                Statement statement = connection.createStatement()) {
+            statement.execute(IntStream.range(0, 1600)
+                    .mapToObj(index -> "1 AS c" + index)
+                    .collect(joining(", ", "CREATE TABLE staged WITH (shards = 1) AS SELECT ", "")));
+
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> {
+                        for (int index = 0; index < TABLE_COUNT; index++) {
+                            statement.execute(
+                                    "CREATE TABLE model_%s WITH (shards = 1) AS TABLE staged".formatted(index));
+                        }
+                    })
+                    .returns("54000", SQLException::getSQLState)
+                    .withMessageContaining("team \"modeler\" would hold");
+
+            cluster.executeSql("CREATE TABLE orders AS SELECT 1 AS id");
+            statement.execute("DROP TABLE model_0, model_1, model_2 PURGE");
+            statement.execute("CREATE TABLE model_0 WITH (shards = 1) AS TABLE staged");
+        }
+    }
+
+    private static TestCluster startCluster() throws Exception {
+        TestCluster cluster = TestCluster.startWithEnvironment(
+                Map.of("GANGWAY_MANAGER_JAVA_OPTIONS", "-Xms64m -Xmx128m"),
+                "--managers=1",
+                "--coordinators=1",
+                "--workers=1");
+        cluster.executeSql("CREATE TEAM IF NOT EXISTS modeler");
+        return cluster;
     }
 
     /** Returns the SQLSTATE of the first error, or that of success. */

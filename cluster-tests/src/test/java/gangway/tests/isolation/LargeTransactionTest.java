@@ -67,23 +67,6 @@ final class LargeTransactionTest {
     }
 
     @Test
-    void limitsATeamsColumnsToThoseWhoseStatisticsTheManagerCanHold() throws SQLException {
-        cluster.executeSql("CREATE TEAM modeler", "GRANT SELECT ON staged TO modeler");
-        try (Connection connection = cluster.openConnection(0, "modeler");
-                Statement statement = connection.createStatement()) {
-            for (int index = 0; index < 40; index++) {
-                statement.execute("CREATE TABLE model_%s (LIKE staged)".formatted(index));
-            }
-
-            assertThatExceptionOfType(SQLException.class)
-                    .isThrownBy(() -> statement.execute(IntStream.range(40, 50)
-                            .mapToObj("CREATE TABLE model_%s (LIKE staged)"::formatted)
-                            .collect(joining(";"))))
-                    .returns("54000", SQLException::getSQLState);
-        }
-    }
-
-    @Test
     void chargesUncommittedWritesToTheSession() throws SQLException {
         cluster.executeSql("CREATE TABLE history (LIKE staged) WITH (shards = 1)");
 

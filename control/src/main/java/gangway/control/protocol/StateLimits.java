@@ -19,7 +19,7 @@ public record StateLimits(long stateBytes, long catalogBytes) {
     private static final long BASE_HEAP_BYTES = 64 << 20;
 
     /** The rest is for the log, messages, commits in transit and the collector. */
-    private static final int USABLE_HEAP_PERCENT = 70;
+    private static final int USABLE_HEAP_PERCENT = 75;
 
     /** A snapshot is one array of under 2 GiB, and takes at most two fifths of the state's size. */
     private static final long MAX_BYTES = 4_608L << 20;

@@ -24,11 +24,8 @@ public final class StateMemory {
     /** Before that, from this factor on, it loses the history that no snapshot holds. */
     private static final int HISTORY_FACTOR = 3;
 
-    /** The durable part leaves this fraction of the limit to the transient ones. */
-    private static final int TRANSIENT_DIVISOR = 8;
-
-    /** This fraction of the limit is available to each transient part and to {@link CommitPurpose#PREPARATION} in a full state. */
     private static final int RESERVE_DIVISOR = 16;
+    private static final long MAX_RESERVE_BYTES = 96 << 20;
 
     /** Ended epochs keep their statistics while the durable part is below this fraction of the limit. */
     private static final int PAST_STATISTICS_DIVISOR = 4;
@@ -79,7 +76,7 @@ public final class StateMemory {
         outbox.setAvailableBytes(computePartLimit(COPY_COUNT * outbox.getTotalBytes(), freeBytes) / COPY_COUNT);
         catalogs.setAvailableWriteHistoryBytes(
                 computePartLimit(COPY_COUNT * catalogs.getWriteHistoryBytes(), freeBytes) / COPY_COUNT);
-        tickets.history.setAvailableTextBytes(limits.stateBytes() / RESERVE_DIVISOR / COPY_COUNT);
+        tickets.history.setAvailableTextBytes(computeReserveBytes(limits.stateBytes()) / COPY_COUNT);
     }
 
     /** Throws SQLSTATE 54000 unless the state has room for {@code commit}, which makes {@code change} to the catalog. */
@@ -90,7 +87,7 @@ public final class StateMemory {
             return;
         }
         long freeBytes = computeFreeBytes(limits, getTransientBytes() + requestBytes, change.getByteCount())
-                + (purpose == CommitPurpose.PREPARATION ? getLowerLimitBytes(limits) / RESERVE_DIVISOR : 0);
+                + (purpose == CommitPurpose.PREPARATION ? computeReserveBytes(getLowerLimitBytes(limits)) : 0);
         Map<String, Long> addedBytesByTeam = new TreeMap<>(change.getBytesByTeam());
         if (commit.request() != null) {
             addedBytesByTeam.merge(commit.request().team(), requestBytes, Long::sum);
@@ -132,7 +129,7 @@ public final class StateMemory {
 
     /** Returns by how much the durable part could still grow beside {@code otherBytes}, after the catalog has grown. */
     private long computeFreeBytes(StateLimits maxima, long otherBytes, long addedCatalogBytes) {
-        long transientBytes = Math.max(otherBytes, maxima.stateBytes() / TRANSIENT_DIVISOR);
+        long transientBytes = Math.max(otherBytes, 2 * computeReserveBytes(maxima.stateBytes()));
         return Math.min(
                         maxima.stateBytes() - transientBytes - getDurableBytes(),
                         maxima.catalogBytes() - getCatalogBytes())
@@ -141,7 +138,15 @@ public final class StateMemory {
 
     /** A part leaves a quarter of what it could take to the commits and the other parts. */
     private long computePartLimit(long usedBytes, long freeBytes) {
-        return Math.max(limits.stateBytes() / RESERVE_DIVISOR, (usedBytes + freeBytes) / 4 * 3);
+        return Math.max(computeReserveBytes(limits.stateBytes()), (usedBytes + freeBytes) / 4 * 3);
+    }
+
+    /**
+     * Returns what each transient part, and {@link CommitPurpose#PREPARATION}, can have in a full state. The durable part leaves twice
+     * that much free.
+     */
+    private static long computeReserveBytes(long limitBytes) {
+        return Math.min(MAX_RESERVE_BYTES, limitBytes / RESERVE_DIVISOR);
     }
 
     private static long getLowerLimitBytes(StateLimits maxima) {

@@ -1,5 +1,6 @@
 package gangway.manager.raft;
 
+import gangway.columnar.ClusterVersion;
 import gangway.manager.raft.PeerMessage.Acknowledgment;
 import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
@@ -229,7 +230,7 @@ final class MicroRaftModel {
         long sequence = request.getFlowControlSequenceNumber();
         Membership membership = log.getMembership(position.index());
         if (request.getSnapshotChunk() == null) {
-            return new SnapshotTransfer(request.getTerm(), sequence, position, membership, 0, null, false);
+            return new SnapshotTransfer(request.getTerm(), sequence, position, membership, 0, null, false, 0);
         }
         CompletableFuture<byte[]> state =
                 ((SnapshotContents) request.getSnapshotChunk().getOperation()).state();
@@ -240,7 +241,14 @@ final class MicroRaftModel {
         int endOffset = Math.min(startOffset + config.maxMessageBytes(), state.join().length);
         byte[] bytes = Arrays.copyOfRange(state.join(), startOffset, endOffset);
         return new SnapshotTransfer(
-                request.getTerm(), sequence, position, membership, chunkIndex, bytes, endOffset == state.join().length);
+                request.getTerm(),
+                sequence,
+                position,
+                membership,
+                chunkIndex,
+                bytes,
+                endOffset == state.join().length,
+                ClusterVersion.isActive(2) ? state.join().length : 0);
     }
 
     /** Converts entries up to the first with which the payloads reach {@code maxBytes}. */

@@ -1,5 +1,6 @@
 package gangway.manager.raft;
 
+import gangway.columnar.SinceVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ public sealed interface PeerMessage {
     /** States that the follower, whose log ends at {@code lastIndex}, lacks the leader's entry {@code previousIndex}. */
     record Rejection(int term, long sequence, long previousIndex, long lastIndex) implements PeerMessage {}
 
-    /** Carries one chunk of a snapshot, or offers the snapshot if {@code bytes} is null. */
+    /** Carries one chunk of a snapshot, or offers the snapshot if {@code bytes} is null. {@code totalBytes} is 0 if it is unknown. */
     record SnapshotTransfer(
             int term,
             long sequence,
@@ -56,7 +57,8 @@ public sealed interface PeerMessage {
             Membership membership,
             int chunkIndex,
             byte @Nullable [] bytes,
-            boolean isLast)
+            boolean isLast,
+            @SinceVersion(2) int totalBytes)
             implements PeerMessage {}
 
     record ChunkRequest(int term, long sequence, long snapshotIndex, int chunkIndex) implements PeerMessage {}

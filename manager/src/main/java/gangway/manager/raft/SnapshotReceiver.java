@@ -1,9 +1,7 @@
 package gangway.manager.raft;
 
-import com.google.common.primitives.Bytes;
 import gangway.manager.raft.PeerMessage.SnapshotTransfer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +11,8 @@ final class SnapshotReceiver {
     private final RaftHost host;
     private final int leaderTerm;
     private final LogPosition position;
-    private final List<byte[]> chunks = new ArrayList<>();
+    private byte[] state = {};
+    private int byteCount;
     private int chunkCount;
     private @Nullable CompletableFuture<SnapshotContents> contents;
 
@@ -39,23 +38,26 @@ final class SnapshotReceiver {
     @Nullable
     SnapshotContents receiveChunk(SnapshotTransfer transfer) {
         if (transfer.bytes() != null && transfer.chunkIndex() == chunkCount && contents == null) {
-            chunkCount++;
-            chunks.add(transfer.bytes());
+            appendChunk(transfer.bytes(), transfer.totalBytes());
             if (transfer.isLast()) {
+                state = byteCount == state.length ? state : Arrays.copyOf(state, byteCount);
                 contents = log.storeInBackground(
                         position,
                         transfer.membership(),
-                        this::concatenateChunks,
+                        () -> state,
                         snapshot -> SnapshotContents.decodeState(snapshot.state(), transfer.membership(), host));
             }
         }
         return contents != null && contents.isDone() ? contents.join() : null;
     }
 
-    /** Frees the chunks, so that the decoded state has their heap. */
-    private byte[] concatenateChunks() {
-        byte[] state = Bytes.concat(chunks.toArray(byte[][]::new));
-        chunks.clear();
-        return state;
+    /** With {@code totalBytes}, the snapshot is allocated once. */
+    private void appendChunk(byte[] chunk, int totalBytes) {
+        if (byteCount + chunk.length > state.length) {
+            state = Arrays.copyOf(state, totalBytes > 0 ? totalBytes : byteCount + byteCount / 2 + chunk.length);
+        }
+        System.arraycopy(chunk, 0, state, byteCount, chunk.length);
+        byteCount += chunk.length;
+        chunkCount++;
     }
 }
