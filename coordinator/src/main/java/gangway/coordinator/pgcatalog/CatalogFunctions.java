@@ -52,8 +52,8 @@ public final class CatalogFunctions {
         keysByIndexOid = createIndex(
                 () -> constraintsByOid.get().values().stream().filter(ConstraintRows.ConstraintEntry::isIndex),
                 ConstraintRows.ConstraintEntry::getIndexOid);
-        schemasByOid = createIndex(objects::listSchemas, Oids::getSchemaOid);
-        rolesByOid = createIndex(objects::listRoles, Oids::getRoleOid);
+        schemasByOid = createIndex(objects::listSchemas, name -> Oids.getSchemaOid(objects.getCatalog(), name));
+        rolesByOid = createIndex(objects::listRoles, name -> Oids.getRoleOid(objects.getCatalog(), name));
     }
 
     private static <T> Supplier<Map<Integer, T>> createIndex(
@@ -102,7 +102,9 @@ public final class CatalogFunctions {
                 Optional.of(true).filter(_ -> arguments.getInt(0) == Oids.DEFAULT_COLLATION);
             case "pg_my_temp_schema" ->
                 Optional.of(
-                        view.hasSchema(view.getTemporarySchema()) ? Oids.getSchemaOid(view.getTemporarySchema()) : 0);
+                        view.hasSchema(view.getTemporarySchema())
+                                ? Oids.getSchemaOid(objects.getCatalog(), view.getTemporarySchema())
+                                : 0);
             case "pg_is_other_temp_schema" ->
                 findSchema(arguments)
                         .map(schema ->
@@ -272,10 +274,13 @@ public final class CatalogFunctions {
             case "regclass" ->
                 Optional.ofNullable(view.searchRelation(name))
                         .map(relation -> Oids.getRelationOid(view.getCatalog(), relation.name()))
-                        .or(() -> SequenceRows.findSequence(view, name).map(SequenceRows.SequenceEntry::getOid));
+                        .or(() -> SequenceRows.findSequence(view, name).map(entry -> entry.getOid(view.getCatalog())));
             case "regnamespace" ->
-                Optional.of(Oids.getSchemaOid(name.getName())).filter(schemasByOid.get()::containsKey);
-            case "regrole" -> Optional.of(Oids.getRoleOid(name.getName())).filter(rolesByOid.get()::containsKey);
+                Optional.of(Oids.getSchemaOid(objects.getCatalog(), name.getName()))
+                        .filter(schemasByOid.get()::containsKey);
+            case "regrole" ->
+                Optional.of(Oids.getRoleOid(objects.getCatalog(), name.getName()))
+                        .filter(rolesByOid.get()::containsKey);
             default ->
                 (name.getQualifier() == null ? view.getSearchPath() : List.of(name.getQualifier()))
                         .stream()

@@ -29,12 +29,14 @@ final class ConstraintRows {
             TableConstraint constraint,
             @Nullable TableDefinition referencedTable) {
         int getOid() {
-            return Oids.getNamedPartOid(owner.oid(), "constraint", constraint.name());
+            return Oids.getNamedPartOid(owner.access().catalog(), owner.oid(), "constraint", constraint.name());
         }
 
         /** Returns 0 unless this appears as an index. */
         int getIndexOid() {
-            return isIndex() ? Oids.getNamedPartOid(owner.oid(), "index", constraint.name()) : 0;
+            return isIndex()
+                    ? Oids.getNamedPartOid(owner.access().catalog(), owner.oid(), "index", constraint.name())
+                    : 0;
         }
 
         boolean isKey() {
@@ -134,7 +136,10 @@ final class ConstraintRows {
                     CatalogRow row = new CatalogRow()
                             .set("oid", entry.getOid())
                             .set("conname", constraint.name())
-                            .set("connamespace", Oids.getSchemaOid(entry.owner().getSchema()))
+                            .set(
+                                    "connamespace",
+                                    Oids.getSchemaOid(
+                                            objects.getCatalog(), entry.owner().getSchema()))
                             .set("contype", Ascii.toLowerCase(entry.getType().substring(0, 1)))
                             .set("conenforced", constraint.isEnforced())
                             .set("convalidated", constraint.isEnforced())
@@ -151,7 +156,10 @@ final class ConstraintRows {
                                 .set("confkey", getColumnNumbers(referenced, key.referencedColumnIds()))
                                 .set(
                                         "conindid",
-                                        keyName == null ? 0 : Oids.getNamedPartOid(referencedOid, "index", keyName))
+                                        keyName == null
+                                                ? 0
+                                                : Oids.getNamedPartOid(
+                                                        objects.getCatalog(), referencedOid, "index", keyName))
                                 .set("confupdtype", "a")
                                 .set("confdeltype", "a")
                                 .set("confmatchtype", "s");
@@ -167,10 +175,15 @@ final class ConstraintRows {
                 .map(entry -> new CatalogRow()
                         .set("oid", entry.getIndexOid())
                         .set("relname", entry.constraint().name())
-                        .set("relnamespace", Oids.getSchemaOid(entry.owner().getSchema()))
+                        .set(
+                                "relnamespace",
+                                Oids.getSchemaOid(
+                                        objects.getCatalog(), entry.owner().getSchema()))
                         .set(
                                 "relowner",
-                                Oids.getRoleOid(entry.owner().attributes().owner()))
+                                Oids.getRoleOid(
+                                        objects.getCatalog(),
+                                        entry.owner().attributes().owner()))
                         .set("relam", Oids.INDEX_METHODS.get(entry.getIndexMethod()))
                         .set("relpersistence", entry.owner().isTemporary() ? "t" : "p")
                         .set("relkind", "i")

@@ -1,6 +1,5 @@
 package gangway.coordinator.pgcatalog;
 
-import gangway.control.catalog.User;
 import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.system.SystemTables;
@@ -14,14 +13,14 @@ final class ExtensionRows {
         return Stream.of(new CatalogRow()
                 .set("oid", Oids.SYSTEM_EXTENSION)
                 .set("extname", SystemTables.SCHEMA_NAME)
-                .set("extowner", Oids.getRoleOid(User.ADMINISTRATOR_NAME))
-                .set("extnamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
+                .set("extowner", Oids.getAdministratorOid())
+                .set("extnamespace", Oids.getBuiltInSchemaOid(CatalogView.SYSTEM_SCHEMA))
                 .set("extversion", "1.0"));
     }
 
     static Stream<CatalogRow> listMembers(CatalogObjects objects) {
         return Stream.concat(
-                Stream.of(describeMember(objects, "pg_namespace", Oids.getSchemaOid(SystemTables.SCHEMA_NAME))),
+                Stream.of(describeMember(objects, "pg_namespace", Oids.getBuiltInSchemaOid(SystemTables.SCHEMA_NAME))),
                 Stream.concat(
                                 objects.request().virtualTables().getDefinitions().stream()
                                         .filter(table -> table.name().schema().equals(SystemTables.SCHEMA_NAME))

@@ -5,7 +5,6 @@ import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import gangway.control.catalog.User;
 import gangway.coordinator.state.CatalogView;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
@@ -107,8 +106,8 @@ record FunctionEntry(String name, FunctionSignature signature) {
         return new CatalogRow()
                 .set("oid", oid)
                 .set("proname", name)
-                .set("pronamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
-                .set("proowner", Oids.getRoleOid(User.ADMINISTRATOR_NAME))
+                .set("pronamespace", Oids.getBuiltInSchemaOid(CatalogView.SYSTEM_SCHEMA))
+                .set("proowner", Oids.getAdministratorOid())
                 .set("prolang", Oids.INTERNAL_LANGUAGE)
                 .set("prosrc", name);
     }

@@ -49,8 +49,13 @@ record FunctionRows(CatalogObjects objects, View stored) {
         return new CatalogRow()
                 .set("oid", getOid())
                 .set("proname", getName().name())
-                .set("pronamespace", Oids.getSchemaOid(getName().schema()))
-                .set("proowner", Oids.getRoleOid(stored.attributes().owner()))
+                .set(
+                        "pronamespace",
+                        Oids.getSchemaOid(objects.getCatalog(), getName().schema()))
+                .set(
+                        "proowner",
+                        Oids.getRoleOid(
+                                objects.getCatalog(), stored.attributes().owner()))
                 .set("prolang", Oids.SQL_LANGUAGE)
                 .set("procost", 100.0)
                 .set("prorows", header.result() == FunctionHeader.Result.VALUE ? 0.0 : 1000.0)

@@ -1,14 +1,14 @@
 package gangway.coordinator.pgcatalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.ImmutableMap;
-import com.google.common.hash.Hashing;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.User;
+import gangway.coordinator.pgcatalog.HashedOids.Key;
 import gangway.plan.catalog.QualifiedName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Object identifiers. Each is derived from the object's id or name, so all coordinators agree without storing it. */
+/** Object identifiers. Each is derived from the catalog, so all coordinators agree without storing it. */
 public final class Oids {
     static final int DATABASE = 5;
     static final int ACCESS_METHOD = 2;
@@ -20,7 +20,7 @@ public final class Oids {
     static final int SYSTEM_EXTENSION = 13_000;
 
     /** Clients take an object with a lower identifier to be built in. */
-    private static final int FIRST_USER_OID = 16_384;
+    static final int FIRST_USER_OID = 16_384;
 
     private static final int PAYLOAD_BITS = 27;
     private static final int MAX_PREFIX_BITS = 15;
@@ -61,7 +61,7 @@ public final class Oids {
         int prefixBits = Long.SIZE - Long.numberOfLeadingZeros(prefix);
         int counterBits = PAYLOAD_BITS - prefixBits;
         return prefixBits == 0 || prefixBits > MAX_PREFIX_BITS || counter >> counterBits != 0
-                ? hashKey("relation " + relationId, 1 << PAYLOAD_BITS)
+                ? createRelationKey(relationId).computeHash()
                 : (int) (((long) prefixBits << PAYLOAD_BITS) | (prefix << counterBits) | counter);
     }
 
@@ -82,7 +82,9 @@ public final class Oids {
     }
 
     static int getVirtualTableOid(QualifiedName name) {
-        return BUILT_IN_TABLES.getOrDefault(name.name(), hashKey("virtual table " + name, 1 << PAYLOAD_BITS));
+        // No other object is in this range, because a packed prefix of one bit is 1.
+        int hash = new Key("virtual table " + name, 1 << (PAYLOAD_BITS - 1)).computeHash();
+        return BUILT_IN_TABLES.getOrDefault(name.name(), (1 << PAYLOAD_BITS) + hash);
     }
 
     static int getRelationOid(Catalog catalog, QualifiedName name) {
@@ -90,35 +92,62 @@ public final class Oids {
         return relationId == null ? getVirtualTableOid(name) : getRelationOid(relationId);
     }
 
-    static int getSchemaOid(String name) {
-        return BUILT_IN_SCHEMAS.getOrDefault(name, hashKey("schema " + name));
+    /** Returns the identifier of a schema that every cluster has. */
+    static int getBuiltInSchemaOid(String name) {
+        return BUILT_IN_SCHEMAS.getOrDefault(name, createSchemaKey(name).computeHash());
     }
 
-    static int getRoleOid(String name) {
-        return hashKey("role " + name);
+    static int getSchemaOid(Catalog catalog, String name) {
+        return BUILT_IN_SCHEMAS.getOrDefault(name, HashedOids.getNameOid(catalog, createSchemaKey(name)));
+    }
+
+    static int getAdministratorOid() {
+        return createRoleKey(User.ADMINISTRATOR_NAME).computeHash();
+    }
+
+    static int getRoleOid(Catalog catalog, String name) {
+        return HashedOids.getNameOid(catalog, createRoleKey(name));
     }
 
     static int getFunctionOid(String name) {
-        return hashKey("function " + name);
+        return new Key("function " + name, Integer.MAX_VALUE).computeHash();
     }
 
     /** Returns the identifier of an object that belongs to a relation: a column's default or, for 0, a view's rule. */
-    static int getPartOid(int relationOid, int columnNumber) {
-        return hashKey("part " + relationOid + " " + columnNumber);
+    static int getPartOid(Catalog catalog, int relationOid, int columnNumber) {
+        return HashedOids.getPartOid(catalog, createPartKey(relationOid, columnNumber));
     }
 
     /** Returns the identifier of a relation's constraint, index or sequence, as {@code kind} says. */
-    static int getNamedPartOid(int relationOid, String kind, String name) {
-        return hashKey(kind + " " + relationOid + " " + name, 1 << PAYLOAD_BITS);
+    static int getNamedPartOid(Catalog catalog, int relationOid, String kind, String name) {
+        return HashedOids.getPartOid(catalog, createNamedPartKey(relationOid, kind, name));
     }
 
-    private static int hashKey(String key) {
-        return hashKey(key, Integer.MAX_VALUE);
+    /** Returns the keys of the relations whose identifiers are hashes. */
+    static List<Key> listRelationKeys(List<Long> relationIds) {
+        return relationIds.stream()
+                .filter(relationId -> getRelationOid(relationId) < 1 << PAYLOAD_BITS)
+                .map(Oids::createRelationKey)
+                .toList();
     }
 
-    private static int hashKey(String key, int limit) {
-        return FIRST_USER_OID
-                + Math.floorMod(
-                        Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt(), limit - FIRST_USER_OID);
+    static Key createSchemaKey(String name) {
+        return new Key("schema " + name, Integer.MAX_VALUE);
+    }
+
+    static Key createRoleKey(String name) {
+        return new Key("role " + name, Integer.MAX_VALUE);
+    }
+
+    static Key createPartKey(int relationOid, int columnNumber) {
+        return new Key("part " + relationOid + " " + columnNumber, Integer.MAX_VALUE);
+    }
+
+    static Key createNamedPartKey(int relationOid, String kind, String name) {
+        return new Key(kind + " " + relationOid + " " + name, 1 << PAYLOAD_BITS);
+    }
+
+    private static Key createRelationKey(long relationId) {
+        return new Key("relation " + relationId, 1 << PAYLOAD_BITS);
     }
 }

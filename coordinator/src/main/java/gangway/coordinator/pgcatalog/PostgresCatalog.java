@@ -149,7 +149,8 @@ public final class PostgresCatalog {
             case "pg_user" -> ServerRows.listUsers(objects);
             case "pg_auth_members" -> ServerRows.listMemberships(objects);
             case "pg_stat_activity" ->
-                sessions.listSessions(objects.request().identity()).stream().map(ServerRows::describeActivity);
+                sessions.listSessions(objects.request().identity()).stream()
+                        .map(session -> ServerRows.describeActivity(objects.getCatalog(), session));
             case "character_sets" -> InformationSchemaRows.listCharacterSets();
             case "schemata" -> InformationSchemaRows.listSchemata(objects);
             case "tables" -> InformationSchemaRows.listTables(objects);

@@ -35,11 +35,12 @@ final class RelationRows {
     static Stream<CatalogRow> listNamespaces(CatalogObjects objects) {
         return objects.listSchemas()
                 .map(schema -> new CatalogRow()
-                        .set("oid", Oids.getSchemaOid(schema))
+                        .set("oid", Oids.getSchemaOid(objects.getCatalog(), schema))
                         .set("nspname", schema)
                         .set(
                                 "nspowner",
                                 Oids.getRoleOid(
+                                        objects.getCatalog(),
                                         objects.getSchemaAttributes(schema).owner()))
                         .set("nspacl", formatAccessList(objects.getSchemaAttributes(schema), SCHEMA_PRIVILEGES)));
     }
@@ -51,9 +52,9 @@ final class RelationRows {
                             DefaultPrivileges.filterGrants(attributes, STANDARD_TABLE_PRIVILEGES), attributes.owner()))
                     .filter(accessList -> !accessList.isEmpty())
                     .map(accessList -> new CatalogRow()
-                            .set("oid", Oids.getPartOid(Oids.getSchemaOid(schema), 0))
-                            .set("defaclrole", Oids.getRoleOid(attributes.owner()))
-                            .set("defaclnamespace", Oids.getSchemaOid(schema))
+                            .set("oid", Oids.getSchemaOid(objects.getCatalog(), schema))
+                            .set("defaclrole", Oids.getRoleOid(objects.getCatalog(), attributes.owner()))
+                            .set("defaclnamespace", Oids.getSchemaOid(objects.getCatalog(), schema))
                             .set("defaclobjtype", "r")
                             .set("defaclacl", accessList));
         });
@@ -65,8 +66,11 @@ final class RelationRows {
                 .map(entry -> new CatalogRow()
                         .set("oid", entry.oid())
                         .set("relname", entry.getName())
-                        .set("relnamespace", Oids.getSchemaOid(entry.getSchema()))
-                        .set("relowner", Oids.getRoleOid(entry.attributes().owner()))
+                        .set("relnamespace", Oids.getSchemaOid(objects.getCatalog(), entry.getSchema()))
+                        .set(
+                                "relowner",
+                                Oids.getRoleOid(
+                                        objects.getCatalog(), entry.attributes().owner()))
                         .set("relam", entry.isView() ? 0 : Oids.ACCESS_METHOD)
                         .set(
                                 "reltuples",
@@ -135,7 +139,10 @@ final class RelationRows {
                 .flatMap(RelationEntry::listColumns)
                 .filter(column -> column.findDefaultText() != null)
                 .map(column -> new CatalogRow()
-                        .set("oid", Oids.getPartOid(column.owner().oid(), column.number()))
+                        .set(
+                                "oid",
+                                Oids.getPartOid(
+                                        objects.getCatalog(), column.owner().oid(), column.number()))
                         .set("adrelid", column.owner().oid())
                         .set("adnum", column.number())
                         .set("adbin", column.findDefaultText()));
@@ -146,12 +153,18 @@ final class RelationRows {
                 .flatMap(RelationEntry::listColumns)
                 .filter(column -> !column.definition().isNullable())
                 .map(column -> new CatalogRow()
-                        .set("oid", Oids.getPartOid(column.owner().oid(), column.number()))
+                        .set(
+                                "oid",
+                                Oids.getPartOid(
+                                        objects.getCatalog(), column.owner().oid(), column.number()))
                         .set(
                                 "conname",
                                 column.owner().getName() + "_"
                                         + column.definition().name() + "_not_null")
-                        .set("connamespace", Oids.getSchemaOid(column.owner().getSchema()))
+                        .set(
+                                "connamespace",
+                                Oids.getSchemaOid(
+                                        objects.getCatalog(), column.owner().getSchema()))
                         .set("contype", "n")
                         .set("conenforced", true)
                         .set("convalidated", true)
@@ -170,7 +183,7 @@ final class RelationRows {
                 objects.listSchemas()
                         .flatMap(schema -> describeObject(
                                 schemaClass,
-                                Oids.getSchemaOid(schema),
+                                Oids.getSchemaOid(objects.getCatalog(), schema),
                                 0,
                                 findComment(objects.getSchemaAttributes(schema)))),
                 FunctionRows.listFunctions(objects)
@@ -207,7 +220,7 @@ final class RelationRows {
         return objects.listRelations()
                 .filter(entry -> entry.findQuery() != null)
                 .map(entry -> new CatalogRow()
-                        .set("oid", Oids.getPartOid(entry.oid(), 0))
+                        .set("oid", Oids.getPartOid(objects.getCatalog(), entry.oid(), 0))
                         .set("rulename", "_RETURN")
                         .set("ev_class", entry.oid())
                         .set("ev_type", "1")
@@ -223,7 +236,7 @@ final class RelationRows {
                                 .map(name -> createDependency(
                                         objects,
                                         "pg_rewrite",
-                                        Oids.getPartOid(entry.oid(), 0),
+                                        Oids.getPartOid(objects.getCatalog(), entry.oid(), 0),
                                         name,
                                         name.equals(view.name()) ? "i" : "n"))));
     }

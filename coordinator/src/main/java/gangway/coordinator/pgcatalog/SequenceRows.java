@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class SequenceRows {
     /** A sequence of {@code table}. */
     public record SequenceEntry(TableDefinition table, ColumnSequence sequence) {
-        int getOid() {
-            return Oids.getNamedPartOid(Oids.getRelationOid(table.id()), "sequence", sequence.name());
+        int getOid(Catalog catalog) {
+            return Oids.getNamedPartOid(catalog, Oids.getRelationOid(table.id()), "sequence", sequence.name());
         }
 
         public String formatName() {
@@ -79,7 +79,9 @@ public final class SequenceRows {
     }
 
     static Optional<SequenceEntry> findSequence(Catalog catalog, int oid) {
-        return listEntries(catalog).filter(entry -> entry.getOid() == oid).findFirst();
+        return listEntries(catalog)
+                .filter(entry -> entry.getOid(catalog) == oid)
+                .findFirst();
     }
 
     static @Nullable SequenceEntry findSequence(Relation relation, ColumnDefinition column) {
@@ -133,7 +135,7 @@ public final class SequenceRows {
             long maxValue = entry.getMaxValue();
             boolean isAscending = entry.sequence().increment() > 0;
             return new CatalogRow()
-                    .set("seqrelid", entry.getOid())
+                    .set("seqrelid", entry.getOid(objects.getCatalog()))
                     .set("seqtypid", type.getOid())
                     .set("seqstart", entry.sequence().start())
                     .set("seqincrement", entry.sequence().increment())
@@ -150,17 +152,21 @@ public final class SequenceRows {
         }
         return listIdentityEntries(objects)
                 .map(entry -> new CatalogRow()
-                        .set("oid", entry.getOid())
+                        .set("oid", entry.getOid(objects.getCatalog()))
                         .set("relname", entry.sequence().name())
                         .set(
                                 "relnamespace",
-                                Oids.getSchemaOid(entry.table().name().schema()))
+                                Oids.getSchemaOid(
+                                        objects.getCatalog(),
+                                        entry.table().name().schema()))
                         .set(
                                 "relowner",
-                                Oids.getRoleOid(objects.getCatalog()
-                                        .getTable(entry.table().id())
-                                        .attributes()
-                                        .owner()))
+                                Oids.getRoleOid(
+                                        objects.getCatalog(),
+                                        objects.getCatalog()
+                                                .getTable(entry.table().id())
+                                                .attributes()
+                                                .owner()))
                         .set(
                                 "relpersistence",
                                 CatalogView.isTemporarySchema(
@@ -177,7 +183,7 @@ public final class SequenceRows {
         return listIdentityEntries(objects)
                 .map(entry -> new CatalogRow()
                         .set("classid", classOid)
-                        .set("objid", entry.getOid())
+                        .set("objid", entry.getOid(objects.getCatalog()))
                         .set("refclassid", classOid)
                         .set("refobjid", Oids.getRelationOid(entry.table().id()))
                         .set(

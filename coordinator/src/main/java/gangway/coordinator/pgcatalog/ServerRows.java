@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ServerRows {
     static final int UTF8_ENCODING = 6;
 
-    private static final int SYSTEM_SCHEMA_OID = Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA);
-    private static final int ADMINISTRATOR_OID = Oids.getRoleOid(User.ADMINISTRATOR_NAME);
+    private static final int SYSTEM_SCHEMA_OID = Oids.getBuiltInSchemaOid(CatalogView.SYSTEM_SCHEMA);
+    private static final int ADMINISTRATOR_OID = Oids.getAdministratorOid();
     private static final int UNLIMITED = -1;
 
     private ServerRows() {}
@@ -164,7 +164,7 @@ final class ServerRows {
         Catalog catalog = objects.getCatalog();
         return objects.listRoles()
                 .map(name -> new CatalogRow()
-                        .set("oid", Oids.getRoleOid(name))
+                        .set("oid", Oids.getRoleOid(catalog, name))
                         .set("rolname", name)
                         .set("rolsuper", isAdministrator(catalog, name))
                         .set("rolinherit", true)
@@ -185,7 +185,7 @@ final class ServerRows {
                 .map(name -> new CatalogRow()
                         .set("usename", name)
                         .set("valuntil", findValidUntilMicros(catalog, name))
-                        .set("usesysid", Oids.getRoleOid(name))
+                        .set("usesysid", Oids.getRoleOid(catalog, name))
                         .set("usecreatedb", false)
                         .set("usesuper", isAdministrator(catalog, name))
                         .set("userepl", false)
@@ -199,25 +199,30 @@ final class ServerRows {
                 catalog.users().values().stream()
                         .flatMap(user -> Stream.concat(
                                 describeMemberships(
-                                        user.name(), user.isRole() ? List.of() : user.teams(), /* isTeam= */ true),
+                                        catalog,
+                                        user.name(),
+                                        user.isRole() ? List.of() : user.teams(),
+                                        /* isTeam= */ true),
                                 describeMemberships(
+                                        catalog,
                                         user.name(),
                                         Iterables.concat(
                                                 user.access().roles(),
                                                 user.access().groupRoles()),
                                         /* isTeam= */ false))),
                 catalog.teams().values().stream()
-                        .flatMap(team -> describeMemberships(team.name(), team.roles(), /* isTeam= */ false)));
+                        .flatMap(team -> describeMemberships(catalog, team.name(), team.roles(), /* isTeam= */ false)));
     }
 
     /** A member sets a team with {@code SET ROLE}, and inherits from a role. */
-    private static Stream<CatalogRow> describeMemberships(String member, Iterable<String> names, boolean isTeam) {
+    private static Stream<CatalogRow> describeMemberships(
+            Catalog catalog, String member, Iterable<String> names, boolean isTeam) {
         return Streams.stream(names)
                 .distinct()
                 .filter(name -> !name.equals(member))
                 .map(name -> new CatalogRow()
-                        .set("roleid", Oids.getRoleOid(name))
-                        .set("member", Oids.getRoleOid(member))
+                        .set("roleid", Oids.getRoleOid(catalog, name))
+                        .set("member", Oids.getRoleOid(catalog, member))
                         .set("grantor", ADMINISTRATOR_OID)
                         .set("inherit_option", !isTeam)
                         .set("set_option", isTeam));
@@ -228,12 +233,12 @@ final class ServerRows {
         return user == null ? null : user.access().validUntilMicros();
     }
 
-    static CatalogRow describeActivity(SessionActivity session) {
+    static CatalogRow describeActivity(Catalog catalog, SessionActivity session) {
         return new CatalogRow()
                 .set("datid", Oids.DATABASE)
                 .set("datname", CatalogView.DATABASE_NAME)
                 .set("pid", session.processId())
-                .set("usesysid", Oids.getRoleOid(session.userName()))
+                .set("usesysid", Oids.getRoleOid(catalog, session.userName()))
                 .set("usename", session.userName())
                 .set("application_name", session.applicationName())
                 .set("backend_start", session.connectedAtMicros())
