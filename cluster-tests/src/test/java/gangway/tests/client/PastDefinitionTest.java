@@ -68,6 +68,34 @@ class PastDefinitionTest extends ClientTestBase {
     }
 
     @Test
+    void aLaterNameChangesNoOtherReference() throws SQLException {
+        client.execute(
+                "CREATE TABLE lanes AS SELECT 1 AS lane_id, 'HAM' AS code",
+                "CREATE TABLE carriers AS SELECT 1 AS lane_id, 'Acme' AS label",
+                "CREATE SNAPSHOT routed FOR TABLE lanes, carriers",
+                "ALTER TABLE lanes RENAME code TO label",
+                "SET gangway.snapshot = routed");
+
+        client.assertRows("SELECT label, lanes.label FROM lanes NATURAL JOIN carriers", "Acme|HAM");
+        client.assertRows("SELECT (SELECT label FROM lanes) FROM carriers", "Acme");
+        client.assertRows("SELECT label, count(*) FROM lanes GROUP BY label", "HAM|1");
+    }
+
+    @Test
+    void refusesANameThatATableOutsideTheSnapshotHad() throws SQLException {
+        client.execute(
+                "CREATE TABLE this_week AS SELECT 100 AS amount",
+                "CREATE TABLE last_week AS SELECT 7 AS amount",
+                "CREATE SNAPSHOT partial FOR TABLE this_week",
+                "DROP TABLE last_week",
+                "ALTER TABLE this_week RENAME TO last_week");
+
+        client.assertError("72000", "TABLE last_week FOR SNAPSHOT partial");
+        client.execute("ALTER TABLE last_week RENAME TO week_1");
+        client.assertRows("TABLE week_1 FOR SNAPSHOT partial", "100");
+    }
+
+    @Test
     void refusesOnlyTheReadsThatNeedALaterColumn() throws SQLException {
         client.execute("CREATE TABLE invoices AS SELECT 5 AS amount");
         List<String> points = capturePoints("narrow", "invoices");

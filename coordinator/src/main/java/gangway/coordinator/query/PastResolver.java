@@ -155,6 +155,12 @@ public record PastResolver(
             }
             return null;
         }
+        QualifiedName pastName =
+                tableId.equals(snapshot.tableIdsByName().get(name)) ? name : snapshot.getTableName(tableId);
+        if (!pastName.equals(name) && relation instanceof TableDefinition present && present.id() == tableId) {
+            // A table outside the snapshot may have had the name.
+            requireSameTable(catalog, name, tableId, pastName, names);
+        }
         Table table = catalog.tables().get(tableId);
         if (table == null) {
             requireDroppedTable(tableId, name, relation);
@@ -166,7 +172,7 @@ public record PastResolver(
         }
         return PastTables.describeVersion(
                 PastTables.findVersion(catalog, tableId, name, snapshot.timeMicros()),
-                tableId.equals(snapshot.tableIdsByName().get(name)) ? name : snapshot.getTableName(tableId),
+                pastName,
                 names,
                 relation,
                 catalog);
@@ -215,13 +221,19 @@ public record PastResolver(
         Catalog source = hasTime(catalog, timeMicros) ? catalog : closeTime(timeMicros);
         PastTables.Version version = PastTables.findVersion(source, table.getId(), definition.name(), timeMicros);
         QualifiedName pastName = version.findName(timeMicros);
-        Long tableId = names.findTableId(
-                definition.name(), table.getId(), name -> PastTables.findTableId(source, name, timeMicros));
-        if (!Objects.equals(tableId, table.getId())) {
-            throw PastTables.createError(
-                    definition.name(), timeMicros, "another table had its name then, and this one was " + pastName);
-        }
+        requireSameTable(source, definition.name(), table.getId(), pastName, names);
         return PastTables.describeVersion(version, pastName, names, definition, catalog);
+    }
+
+    /** Throws 72000 if the history knows that {@code name}, which the table {@code tableId} has now, meant another table. */
+    private static void requireSameTable(
+            Catalog catalog, QualifiedName name, long tableId, QualifiedName pastName, PastNames names) {
+        Long namedId = names.findTableId(
+                name, tableId, written -> PastTables.findTableId(catalog, written, names.timeMicros()));
+        if (!Objects.equals(namedId, tableId)) {
+            throw PastTables.createError(
+                    name, names.timeMicros(), "another table had its name then, and this one was " + pastName);
+        }
     }
 
     /** Only a commit shows the managers that the clocks have stepped back. */

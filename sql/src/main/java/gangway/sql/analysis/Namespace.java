@@ -76,6 +76,18 @@ record Namespace(List<Table> tables, List<Field> fields) {
                 List.of(new Table(table.schema, table.name, table.fields, rowFields, table.rowMarker, false)), fields);
     }
 
+    /** A hidden field then needs its table's name unless no other column has its name, so it changes no reference or natural join. */
+    Namespace demoteHiddenFields() {
+        return new Namespace(tables, Field.selectVisible(fields));
+    }
+
+    List<Field> selectHiddenFields(String name) {
+        return tables.stream()
+                .flatMap(table -> Field.selectByName(table.fields, name).stream())
+                .filter(Field::isHidden)
+                .toList();
+    }
+
     Namespace combineWith(Namespace other) {
         for (Table table : other.tables) {
             if (tables.stream().anyMatch(table::conflictsWith)) {

@@ -126,7 +126,7 @@ record Scope(
                 }
                 throw SqlException.createUnsupported("the whole-row reference \"" + name + "\"");
             }
-            fields = owner == null ? List.of() : owner.namespace.fields();
+            fields = owner == null ? findHiddenFields(name) : owner.namespace.fields();
         }
         List<Field> matches = Field.selectByName(fields, name);
         if (matches.isEmpty()) {
@@ -163,6 +163,13 @@ record Scope(
             throw SqlException.createUnsupported("a row value in this context");
         }
         return table.fields().getFirst().value();
+    }
+
+    /** Returns the hidden fields called {@code name} of the innermost scope that has any. */
+    private List<Field> findHiddenFields(String name) {
+        Scope owner =
+                findScope(scope -> !scope.namespace.selectHiddenFields(name).isEmpty());
+        return owner == null ? List.of() : owner.namespace.selectHiddenFields(name);
     }
 
     private @Nullable Scope findColumnScope(String name) {

@@ -97,7 +97,8 @@ final class TableAnalyzer {
                     context.readRelations.add(present);
                 }
                 RelationRows rows = readPastTable(past, present);
-                return createSource(rows, rows.fields(), name, reference.alias());
+                Source source = createSource(rows, rows.fields(), name, reference.alias());
+                return new Source(source.item(), source.namespace().demoteHiddenFields());
             }
             if (present != null) {
                 break;
