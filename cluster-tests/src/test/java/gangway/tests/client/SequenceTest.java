@@ -2,6 +2,7 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 class SequenceTest extends ClientTestBase {
     private static final String INSERT = "INSERT INTO notes (body) VALUES ('x')";
@@ -160,6 +162,7 @@ class SequenceTest extends ClientTestBase {
     @ValueSource(
             strings = {
                 "INSERT INTO notes (body) VALUES ('a'), ('b') RETURNING currval('notes_id_seq')",
+                "INSERT INTO notes SELECT nextval('notes_id_seq'), lastval() FROM generate_series(1, 3)",
                 "SELECT nextval('notes_id_seq'), lastval() FROM generate_series(1, 3)",
                 "SELECT currval('notes_id_seq'), nextval('notes_id_seq') FROM generate_series(1, 3)"
             })
@@ -167,6 +170,30 @@ class SequenceTest extends ClientTestBase {
         client.execute(INSERT);
 
         client.assertError("0A000", sql);
+    }
+
+    @Test
+    void defaultsOfALoadReadTheirOwnCurrentValues() throws Exception {
+        client.execute(
+                "ALTER TABLE notes ADD root bigint",
+                "ALTER TABLE notes ALTER root SET DEFAULT currval('notes_id_seq')");
+
+        client.connection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY notes (body) FROM STDIN", new StringReader("a\nb\nc\n"));
+        client.execute(INSERT + (", ('" + "x".repeat(100) + "')").repeat(20));
+
+        client.assertRows("SELECT count(*), count(*) FILTER (WHERE root = id) FROM notes", "24|24");
+    }
+
+    @Test
+    void rowsOfValuesTakeTheirSequenceValuesInOneCall() throws SQLException {
+        String insert = "INSERT INTO notes VALUES (DEFAULT, lower('A')), (DEFAULT, lower('B')), (DEFAULT, lower('C'))";
+
+        assertThat(String.join("\n", client.queryRows("EXPLAIN " + insert))).containsOnlyOnce("gangway_next_value");
+        client.execute(insert);
+        client.assertRows("TABLE notes ORDER BY id", "1|a", "2|b", "3|c");
     }
 
     @Test

@@ -2,6 +2,7 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,10 +154,14 @@ final class WriteAnalyzer {
                     .map(row -> analyzeInsertedRow(valueIndexes, row, expressions))
                     .toList();
             logic.analyzeInsertedRows(rows);
-            QueryTree.Input input = new QueryAnalyzer(context).createRows(rows).toInput();
             logic.setOrdered(rows.size() > 1 && !insert.returning().isEmpty());
-            return new QueryTree.Input(
-                    new QueryTree.ValuesList(rows, logic.getLogic().isOrdered()), input.values());
+            return createInput(
+                    rows,
+                    logic.getLogic().isOrdered(),
+                    index -> valueIndexes.get(index) < 0
+                            || Iterables.all(
+                                    values.rows(),
+                                    row -> row.get(valueIndexes.get(index)) instanceof SqlExpression.DefaultValue));
         }
         AnalyzedQuery query = new QueryAnalyzer(context).analyzeQuery(requireNonNull(source), scope);
         List<Integer> valueIndexes =
@@ -164,6 +170,29 @@ final class WriteAnalyzer {
             requireAssignable(column, overriding);
             return assignValue(query.fields().get(index).value(), column);
         }));
+    }
+
+    /**
+     * {@code VALUES} is evaluated row by row, and each call of a sequence would wait for the managers. So a column that {@code
+     * isDefault} in all rows takes its values afterwards and together, unless a row may read them with {@code currval}.
+     */
+    private QueryTree.Input createInput(List<List<Expression>> rows, boolean isOrdered, IntPredicate isDefault) {
+        List<Expression> values = new ArrayList<>(
+                new QueryAnalyzer(context).createRows(rows).toInput().values());
+        List<List<Expression>> remainingRows =
+                rows.stream().<List<Expression>>map(ArrayList::new).toList();
+        boolean canDefer =
+                rows.size() > 1 && !Iterables.any(Iterables.concat(rows), FunctionRegistry::containsSideEffect);
+        for (int index = 0; canDefer && index < values.size(); index++) {
+            ColumnDefinition column = table.columns().get(index);
+            if (table.findSequence(column.id()) != null && isDefault.test(index)) {
+                values.set(index, rows.getFirst().get(index));
+                for (List<Expression> row : remainingRows) {
+                    row.set(index, new Constant(null, column.type()));
+                }
+            }
+        }
+        return new QueryTree.Input(new QueryTree.ValuesList(remainingRows, isOrdered), values);
     }
 
     /** Returns the rows of a bare {@code VALUES}, in which each value is coerced to its column by itself. */
