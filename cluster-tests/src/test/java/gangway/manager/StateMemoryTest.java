@@ -80,6 +80,7 @@ final class StateMemoryTest {
         assertThat(driver.getMemory().getDurableBytes()).isBetween(LIMIT_BYTES / 2, LIMIT_BYTES);
         driver.reloadTable(driver.createTable(SMALL_TEAM, 10, 8), 100);
         driver.commitRequestId(SMALL_TEAM, "first");
+        driver.createTeam("first_login");
         driver.runTicket(createRead(LARGE_TEAM, null, "SELECT 1"));
     }
 
@@ -210,7 +211,7 @@ final class StateMemoryTest {
         growState(Growth.GRANTS, 3);
 
         assertThat(List.of(initialBytes, driver.getMemory().getTeamBytes(LARGE_TEAM)))
-                .containsExactly(44_964L, 306_375L);
+                .containsExactly(45_179L, 306_590L);
     }
 
     private List<Long> listSizes() {

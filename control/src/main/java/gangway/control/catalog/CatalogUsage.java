@@ -126,7 +126,8 @@ public final class CatalogUsage {
             case ObjectAttributes schema -> schema.owner();
             case NamedSnapshot snapshot -> snapshot.owner();
             case User user -> user.getDefaultTeam().isEmpty() ? User.ADMINISTRATOR_NAME : user.getDefaultTeam();
-            case Team _, Location _ -> User.ADMINISTRATOR_NAME;
+            case Team team -> team.name();
+            case Location _ -> User.ADMINISTRATOR_NAME;
             case null, default -> null;
         };
     }

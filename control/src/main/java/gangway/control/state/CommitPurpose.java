@@ -9,7 +9,7 @@ enum CommitPurpose {
     /** Never refused. It frees memory or disk space, or keeps the cluster working, and can add only a bounded amount. */
     CLEANUP,
 
-    /** It may use a reserve, because it precedes a cleanup or a read. */
+    /** It may use a reserve, because it precedes a cleanup, a login or a read. */
     PREPARATION,
 
     GROWTH;
@@ -55,7 +55,7 @@ enum CommitPurpose {
                         : GROWTH;
             case CatalogChange.AlterRelationAttributes alter -> classifyAttributeChange(alter.change());
             case CatalogChange.AlterSchemaAttributes alter -> classifyAttributeChange(alter.change());
-            case CatalogChange.TruncateTable _, CatalogChange.RecordSignOn _ -> PREPARATION;
+            case CatalogChange.TruncateTable _, CatalogChange.RecordSignOn _, CatalogChange.CreateTeam _ -> PREPARATION;
             default -> GROWTH;
         };
     }
