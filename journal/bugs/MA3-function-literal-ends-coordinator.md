@@ -15,7 +15,7 @@ Each call parsed the body again, and `SizeLimits` counted a literal of any lengt
 ## Fix
 
 `SizeLimits.countText` counts each analysis of a stored text by its length, before the parse. That reserves the team's memory, and 64 Mi characters give 54001.
-A long constant that is repeated as an argument also counts by its length. `CREATE FUNCTION` validates under the team's memory limit.
+A large string or array that is repeated as an argument also counts by its size, and so does each further use of a large parameter when it is bound. `CREATE FUNCTION` validates under the team's memory limit.
 
 ## Options that failed
 
@@ -23,7 +23,7 @@ Sharing one syntax tree among the calls would give their volatile calls one id, 
 
 ## Test
 
-`OldDefinitionTest.limitsTheStoredTextThatOneStatementExpands`
+`OldDefinitionTest.limitsTheStoredTextThatOneStatementExpands` and `StoredQueryTest.countsALargeArgumentForEachUse`
 
 ## Cost
 

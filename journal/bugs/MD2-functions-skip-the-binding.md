@@ -18,7 +18,8 @@ Under `LATERAL`, a volatile function that ignored its argument ran once (MR4). `
 
 `FunctionBinder` sends defaults and `RETURN` bodies through `StoredTexts`, and gives the function a view's dependencies, also on its result table.
 `AnalysisContext.pathSetting` carries the setting into callees, views and `current_schema()`. A volatile body reads each varying argument in a true condition.
-`pg_dump` now gets the `RETURN` body, `SETOF table` and their dependencies, so that a dump keeps the binding.
+`pg_dump` now gets the `RETURN` body, `SETOF table` and their dependencies, so that a dump keeps the binding. Sequence names in views and functions get their schema.
+The search for dependency cycles now passes through materialized views, since nothing in a cycle can be dropped.
 
 Release 0.6.0 did not record what its functions meant. As for old views, a `RETURN` body with an ambiguous time literal gets 55000. So does a `TABLE` function whose
 listed columns have moved or would be rounded. The calls of an old `RETURN` body are bound just before one of their names gets another overload.

@@ -1,5 +1,9 @@
 package gangway.planner;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import gangway.columnar.Values;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
@@ -15,9 +19,12 @@ import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An analysis and its optimized plans, which all statements with the same key and pinned literals share. */
 final class CachedStatement {
+    private static final long MIN_COUNTED_VALUE_BYTES = 1024;
+
     private final AnalyzedStatement analysis;
     private final List<Expression> boundLiterals;
     private final RecordingResolver.Lookups lookups;
@@ -40,13 +47,34 @@ final class CachedStatement {
         this.lookups = lookups;
         pastTables = lookups.listPastTables();
         this.pool = pool;
-        callsCatalogFunction = Stream.concat(
-                        analysis.outputs().stream(),
-                        QueryNodes.listNodes(analysis.tree()).stream()
-                                .flatMap(node -> QueryNodes.getExpressions(node).stream()))
+        callsCatalogFunction = streamExpressions()
                 // A write is analyzed on a synchronized catalog anyway, and binding it again would skip values.
                 .anyMatch(value ->
                         FunctionRegistry.readsCatalog(value) || (analysis.write() == null && usesSequence(value)));
+    }
+
+    private Stream<Expression> streamExpressions() {
+        return Stream.concat(
+                analysis.outputs().stream(),
+                QueryNodes.listNodes(analysis.tree()).stream()
+                        .flatMap(node -> QueryNodes.getExpressions(node).stream()));
+    }
+
+    /** Returns the size of the copies that a plan has of the large {@code values}, beyond the first use of each parameter. */
+    long estimateRepeatedBytes(List<? extends @Nullable Object> values) {
+        if (Iterables.all(values, value -> Values.estimateVariableBytes(value) < MIN_COUNTED_VALUE_BYTES)) {
+            return 0;
+        }
+        Multiset<Integer> uses = HashMultiset.create();
+        streamExpressions()
+                .forEach(expression -> Expressions.visitNodes(expression, node -> {
+                    if (node instanceof Expression.Parameter parameter) {
+                        uses.add(parameter.index());
+                    }
+                }));
+        return uses.entrySet().stream()
+                .mapToLong(use -> (use.getCount() - 1L) * Values.estimateVariableBytes(values.get(use.getElement())))
+                .sum();
     }
 
     private static boolean usesSequence(Expression value) {

@@ -142,7 +142,12 @@ public final class PreparedQuery {
             EvaluationContext context,
             DataLayout layout,
             VirtualTableReader virtualTables) {
-        Bindings bindings = new Bindings(appendLiterals(values), context);
+        List<@Nullable Object> allValues = appendLiterals(values);
+        long repeatedBytes = statement.estimateRepeatedBytes(allValues);
+        if (repeatedBytes > 0) {
+            context.reserveMemory(repeatedBytes);
+        }
+        Bindings bindings = new Bindings(allValues, context);
         return new BoundQuery(statement, bindings, layout, virtualTables);
     }
 

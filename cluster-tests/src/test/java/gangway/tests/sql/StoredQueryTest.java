@@ -3,13 +3,16 @@ package gangway.tests.sql;
 import static gangway.tests.fixture.TestCluster.queryRows;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +110,30 @@ final class StoredQueryTest {
             assertThat(findState(owner, "REFRESH MATERIALIZED VIEW counted")).isEqualTo("0A000");
             assertThat(queryRows(owner, "TABLE counted")).containsExactly("7");
             execute(owner, "DROP FUNCTION count_rows CASCADE");
+        }
+    }
+
+    @Test
+    void countsALargeArgumentForEachUse() throws SQLException {
+        try (Connection owner = openTeam("repeating")) {
+            execute(owner, "CREATE TABLE codes AS SELECT 1 AS code");
+            execute(owner, "CREATE FUNCTION add_inner(a int[], i int) RETURNS int RETURN 0" + " + a[i]".repeat(100));
+            execute(
+                    owner,
+                    "CREATE FUNCTION add_outer(a int[], i int) RETURNS int RETURN 0"
+                            + " + add_inner(a, i)".repeat(100));
+            String array = "{1%s}".formatted(",1".repeat(200_000));
+
+            assertThat(queryRows(owner, "SELECT add_outer('{1}', code) FROM codes"))
+                    .containsExactly("10000");
+            assertThat(findState(owner, "SELECT add_outer('%s', code) FROM codes".formatted(array)))
+                    .isIn("54001", "53200");
+            try (PreparedStatement statement = owner.prepareStatement("SELECT add_outer(?, code) FROM codes")) {
+                statement.setObject(1, array, Types.OTHER);
+                assertThatThrownBy(statement::executeQuery)
+                        .hasMessageContaining("memory")
+                        .hasMessageNotContaining("Java heap");
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 package gangway.sql.bound;
 
-import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.Values;
 import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
@@ -82,8 +82,8 @@ public final class SizeLimits {
     }
 
     private static int countNodes(Expression expression) {
-        int nodeCount = expression instanceof Expression.Constant(String text, DataType _)
-                ? 1 + text.length() / CHARACTERS_PER_NODE
+        int nodeCount = expression instanceof Expression.Constant constant
+                ? 1 + (int) (Values.estimateVariableBytes(constant.value()) / CHARACTERS_PER_NODE)
                 : 1;
         for (Expression child : Expressions.getChildren(expression)) {
             nodeCount += countNodes(child);
