@@ -59,31 +59,39 @@ public final class ObjectStore {
         this.bucket = bucket;
     }
 
-    /** Lists up to {@code maxCount} of the objects whose keys start with {@code prefix}. {@code token} is null at the start. */
+    /**
+     * Lists {@code maxCount} of the objects whose keys start with {@code prefix}, or all that remain. {@code token} is null at the
+     * start.
+     */
     public Page listObjects(String prefix, @Nullable String token, int maxCount) {
+        // A store may end a page early, even before its first key, as S3 does after many delete markers.
+        List<StoredObject> objects = new ArrayList<>();
+        String nextToken = token;
+        do {
+            Page page = requestPage(prefix, nextToken, maxCount - objects.size());
+            objects.addAll(page.objects());
+            nextToken = page.nextToken();
+        } while (nextToken != null && objects.size() < maxCount);
+        return new Page(objects, nextToken);
+    }
+
+    private Page requestPage(String prefix, @Nullable String token, int maxCount) {
         ListObjectsV2Response response = client.sendRequest(
                 "list " + bucket.formatUrl(prefix),
                 s3 -> s3.listObjectsV2(request -> request.bucket(bucket.name())
                         .prefix(prefix)
                         .continuationToken(token)
-                        .maxKeys(maxCount)));
+                        .maxKeys(Math.min(maxCount, PAGE_OBJECT_COUNT))));
         return new Page(
                 response.contents().stream()
                         .map(object -> new StoredObject(object.key(), object.size(), object.eTag()))
                         .toList(),
-                Boolean.TRUE.equals(response.isTruncated()) ? response.nextContinuationToken() : null);
+                response.isTruncated() ? response.nextContinuationToken() : null);
     }
 
     /** Lists all objects whose keys start with {@code prefix}. */
     public List<StoredObject> listAllObjects(String prefix) {
-        List<StoredObject> objects = new ArrayList<>();
-        String token = null;
-        do {
-            Page page = listObjects(prefix, token, PAGE_OBJECT_COUNT);
-            objects.addAll(page.objects());
-            token = page.nextToken();
-        } while (token != null);
-        return objects;
+        return listObjects(prefix, null, Integer.MAX_VALUE).objects();
     }
 
     /** Returns the object that has {@code key}, or null. */
@@ -182,7 +190,10 @@ public final class ObjectStore {
             var _ = client.sendRequest(
                     "write " + bucket.formatUrl(key),
                     s3 -> s3.putObject(
-                            request -> request.bucket(bucket.name()).key(key), createBody(content, byteCount)));
+                            request -> request.bucket(bucket.name())
+                                    .key(key)
+                                    .overrideConfiguration(ProfileClient.createUploadTimeout(byteCount)),
+                            createBody(content, byteCount)));
             return;
         }
         Upload upload = startUpload(key);
@@ -199,7 +210,10 @@ public final class ObjectStore {
         return client.sendRequest("write " + bucket.formatUrl(key), s3 -> {
             try {
                 s3.putObject(
-                        request -> request.bucket(bucket.name()).key(key).ifNoneMatch("*"),
+                        request -> request.bucket(bucket.name())
+                                .key(key)
+                                .ifNoneMatch("*")
+                                .overrideConfiguration(ProfileClient.createUploadTimeout(content.length)),
                         RequestBody.fromBytes(content));
                 return true;
             } catch (S3Exception exception) {
@@ -226,7 +240,8 @@ public final class ObjectStore {
                                 request -> request.bucket(bucket.name())
                                         .key(upload.key())
                                         .uploadId(upload.id())
-                                        .partNumber(partIndex + 1),
+                                        .partNumber(partIndex + 1)
+                                        .overrideConfiguration(ProfileClient.createUploadTimeout(byteCount)),
                                 createBody(content, byteCount)))
                 .eTag();
     }

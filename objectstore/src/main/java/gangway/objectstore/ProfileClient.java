@@ -12,10 +12,12 @@ import java.util.function.Supplier;
 import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -35,6 +37,8 @@ final class ProfileClient {
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
 
     /** Loading the SDK takes most of a second, so it is left to the thread of the first request. */
     private final Supplier<S3Client> client;
@@ -65,6 +69,7 @@ final class ProfileClient {
                         .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
+                        .addExecutionInterceptor(new ResponseValidator())
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
                                 .retryOnException(ProfileClient::isBrokenResponse)
@@ -73,6 +78,13 @@ final class ProfileClient {
                                 // The retries of one team's statement must not use up those of another's.
                                 .circuitBreakerEnabled(false)
                                 .build()))
+                .build();
+    }
+
+    /** Limits each attempt to send {@code byteCount} bytes, because a socket has no timeout for writes. */
+    static AwsRequestOverrideConfiguration createUploadTimeout(long byteCount) {
+        return AwsRequestOverrideConfiguration.builder()
+                .apiCallAttemptTimeout(SOCKET_TIMEOUT.plusSeconds(byteCount / MIN_UPLOAD_BYTES_PER_SECOND))
                 .build();
     }
 
@@ -104,6 +116,9 @@ final class ProfileClient {
                             refusal.numAttempts() != null && refusal.numAttempts() > 1
                                     ? " after %s attempts".formatted(refusal.numAttempts())
                                     : "");
+        }
+        if (exception instanceof RetryableException && exception.getCause() == null) {
+            return "the store's response was incomplete";
         }
         return "the request to the store failed with "
                 + Throwables.getRootCause(exception).getClass().getSimpleName();

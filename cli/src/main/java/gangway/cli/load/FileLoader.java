@@ -102,7 +102,13 @@ final class FileLoader {
     }
 
     private static DataType getColumnType(ResultSetMetaData metadata, int number) throws SQLException {
-        String typeName = metadata.getColumnTypeName(number);
+        // The driver reports the type of a serial or identity column by the name of that shorthand.
+        String typeName = switch (metadata.getColumnTypeName(number)) {
+            case "smallserial" -> "int2";
+            case "serial" -> "int4";
+            case "bigserial" -> "int8";
+            case String name -> name;
+        };
         return typeName.startsWith("_")
                 ? DataType.ofArray(getScalarType(typeName.substring(1), metadata, number))
                 : getScalarType(typeName, metadata, number);

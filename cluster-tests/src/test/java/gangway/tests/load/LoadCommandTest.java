@@ -65,6 +65,16 @@ class LoadCommandTest {
     }
 
     @Test
+    void readsNumberFormsIntoASerialColumn() throws IOException, SQLException {
+        cluster.executeSql("CREATE TABLE numbered (id bigserial, note text)");
+
+        runLoad("numbered", Files.writeString(directory.resolve("numbered.csv"), "id,note\n1234.0,a\n"))
+                .requireSuccess();
+
+        assertThat(cluster.queryRows("SELECT id FROM numbered")).containsExactly("1234");
+    }
+
+    @Test
     void addsTextColumnOfPartitionDirectory() throws IOException, SQLException {
         Files.writeString(
                 Files.createDirectory(directory.resolve("month=2024-01")).resolve("part.csv"), "id,n\n1,5\n2,6\n");

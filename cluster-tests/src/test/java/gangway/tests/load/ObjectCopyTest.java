@@ -130,6 +130,16 @@ class ObjectCopyTest {
     }
 
     @Test
+    void columnListDoesNotRedirectTheColumnOfAnUnlistedOne() throws Exception {
+        executeSql("CREATE TABLE other (id bigint, margin bigint, \"margin %\" bigint)");
+        writeParquet("margins.parquet", "SELECT 1 AS id, 25 AS \"margin %\"");
+        String sql = "COPY other (id, margin) FROM '@/margins.parquet' (FORMAT parquet%s)";
+
+        assertError(sql.formatted(""), "22P04", "which the column list omits");
+        assertError(sql.formatted(", SKIP_UNKNOWN_COLUMNS"), "22P04", "has no column \"margin\"");
+    }
+
+    @Test
     void enforcesKeysAndChecksAndNumbersTheRowsOfASerialColumn() throws Exception {
         executeSql("CREATE TABLE other (id bigint PRIMARY KEY, note text CHECK (note <> ''), line bigserial)");
         writeParquet("large.parquet", LARGE_SQL);

@@ -1,6 +1,7 @@
 package gangway.coordinator.external;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -62,8 +63,15 @@ public final class ObjectImport {
             List<ColumnDefinition> columns,
             boolean hasColumnList,
             Map<String, List<String>> options) {
+        List<String> unlistedNames = ClusterVersion.isActive(2)
+                ? table.columns().stream()
+                        .filter(column -> !columns.contains(column))
+                        .map(ColumnDefinition::name)
+                        .toList()
+                : List.of();
         PlanNode root = addDefaults(
-                new ExternalWork.ReadParquet(path.bucket(), table.name().name(), columns, hasColumnList, options),
+                new ExternalWork.ReadParquet(
+                        path.bucket(), table.name().name(), columns, hasColumnList, options, unlistedNames),
                 table);
         try (SessionMemory.Allocation allocation = session.getMemory().openAllocation()) {
             List<StoredObject> files = listFiles(allocation);

@@ -39,6 +39,8 @@ final class CsvFile implements SourceFile {
         void visitRow(CsvRecords records) throws IOException;
     }
 
+    private record RowWidth(long lineNumber, int fieldCount) {}
+
     private final Path path;
     private final LoadContext context;
     private final FileOptions options;
@@ -182,6 +184,7 @@ final class CsvFile implements SourceFile {
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), context, verb)) {
             long emptyRowCount = 0;
             long resultRowCount = 0;
+            RowWidth firstWidth = null;
             while (records.readRecord(blankFilter)) {
                 if (records.getLineNumber() < firstLineNumber || isFooter(records)) {
                     continue;
@@ -194,7 +197,10 @@ final class CsvFile implements SourceFile {
                 } else if (repeatsHeader(records, header)) {
                     titles.observeHeader();
                 } else if (!titles.trySkipRow(records)) {
-                    requireFieldCount(records);
+                    if (firstWidth == null) {
+                        firstWidth = new RowWidth(records.getLineNumber(), records.getFieldCount());
+                    }
+                    requireFieldCount(records, firstWidth);
                     visitor.visitRow(records);
                     resultRowCount++;
                 }
@@ -266,7 +272,8 @@ final class CsvFile implements SourceFile {
         return Ascii.toLowerCase(name.strip());
     }
 
-    private void requireFieldCount(CsvRecords records) throws LoadException {
+    /** Empty fields beyond the header's may result from a delimiter in a value, unless all rows have them. */
+    private void requireFieldCount(CsvRecords records, RowWidth firstWidth) throws LoadException {
         boolean isShort = records.getFieldCount() < profiles.size() && !options.padsShortRows();
         if (isShort || records.hasValueFrom(profiles.size())) {
             throw new LoadException("%s has %s fields, but line %s has %s; %s"
@@ -278,6 +285,16 @@ final class CsvFile implements SourceFile {
                             isShort
                                     ? "if the missing fields are the last ones, pass --pad-rows"
                                     : "put values that contain the delimiter in quotes, or pass --delimiter"));
+        }
+        if (records.getFieldCount() != firstWidth.fieldCount()
+                && Math.max(records.getFieldCount(), firstWidth.fieldCount()) > profiles.size()) {
+            throw new LoadException(
+                    "%s has %s fields, but line %s has %s; put values that contain the delimiter in quotes, or end all rows alike"
+                            .formatted(
+                                    records.getLocation(),
+                                    records.getFieldCount(),
+                                    firstWidth.lineNumber(),
+                                    firstWidth.fieldCount()));
         }
     }
 

@@ -218,17 +218,19 @@ final class FieldConverter {
         return (isRealTarget ? BigDecimal.valueOf(number) : new BigDecimal(number)).toPlainString();
     }
 
-    /** Returns a borrowed vector with {@code text} in each row. */
-    Vector convertConstant(String text, int rowCount, String location) throws LoadException {
+    /** Returns a borrowed vector with {@code text} in each row. A null {@code text} is NULL. */
+    Vector convertConstant(@Nullable String text, int rowCount, String location) throws LoadException {
         builder.clear();
         try {
-            if (isString && !text.isEmpty()) {
+            if (text == null) {
+                appendEmpty();
+            } else if (isString) {
                 builder.appendValue(codec.parseValue(text));
             } else {
                 appendText(text);
             }
         } catch (SqlException exception) {
-            throw createValueError(location, text, exception);
+            throw createValueError(location, Objects.toString(text, ""), exception);
         }
         return new Gatherer(target.type()).gather(builder.build(), new int[rowCount], rowCount);
     }
@@ -241,10 +243,10 @@ final class FieldConverter {
     }
 
     private void appendEmpty() {
-        if (!target.isNullable() && !isString) {
+        if (!target.isNullable()) {
             throw new SqlException(SqlState.NOT_NULL_VIOLATION, "the column is NOT NULL, but the value is missing");
         }
-        builder.appendValue(target.isNullable() ? null : "");
+        builder.appendValue(null);
     }
 
     private void appendText(String field) {

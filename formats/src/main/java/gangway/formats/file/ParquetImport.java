@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -39,8 +42,14 @@ public final class ParquetImport implements AutoCloseable {
      * What all files of one statement share.
      *
      * @param columns those of the table that files may fill
+     * @param unlistedColumnNames those of the table's other columns, which a file's column may match more closely
      */
-    public record Target(String tableName, List<CopyColumn> columns, ParquetOptions options, SessionValues session) {}
+    public record Target(
+            String tableName,
+            List<CopyColumn> columns,
+            List<String> unlistedColumnNames,
+            ParquetOptions options,
+            SessionValues session) {}
 
     private final Target target;
     private final ParquetFile file;
@@ -56,8 +65,10 @@ public final class ParquetImport implements AutoCloseable {
         this.target = target;
         context = new LoadContext(
                 target.options().toFileOptions(target.session().timeZone()), _ -> {}, requireNonNull(path.getParent()));
+        List<CopyColumn> tableColumns = new ArrayList<>(target.columns());
+        target.unlistedColumnNames().forEach(name -> tableColumns.add(new CopyColumn(name, DataType.UNKNOWN, true)));
         Predicate<String> isInTable =
-                name -> !ColumnMatching.findMatches(name, target.columns()).isEmpty();
+                name -> !Collections.disjoint(ColumnMatching.findMatches(name, tableColumns), target.columns());
         try {
             file = new ParquetFile(
                     path, url, offsets, target.options().skipsUnknownColumns() ? isInTable : _ -> true, context);
@@ -65,7 +76,14 @@ public final class ParquetImport implements AutoCloseable {
                 throw new LoadException("%s has none of the table's columns".formatted(url));
             }
             source = PartitionedFile.addPartitions(file, isInTable, context);
-            matchedColumns = ColumnMatching.findTargets(source, target.columns());
+            matchedColumns = ColumnMatching.findTargets(source, tableColumns);
+            for (CopyColumn column : matchedColumns) {
+                if (!target.columns().contains(column)) {
+                    throw new LoadException(
+                            "%s has the column \"%s\", which the column list omits".formatted(url, column.name()),
+                            /* isUnknownColumn= */ true);
+                }
+            }
             for (CopyColumn column : target.columns()) {
                 if (target.options().requiresAllColumns() && !matchedColumns.contains(column)) {
                     throw new LoadException("%s has no column \"%s\"".formatted(url, column.name()));

@@ -13,8 +13,10 @@ import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A file with one more column for each directory in its path that is named as Hive does it: {@code month=2024-01}. */
 public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadContext context) implements SourceFile {
@@ -26,10 +28,13 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
         Batch appendPartitions(Batch batch) throws LoadException;
     }
 
-    /** An empty {@code value} is NULL. */
-    record Partition(String name, String value) {
+    record Partition(String name, @Nullable String value) {
+        ColumnProfile createProfile() {
+            return ColumnProfile.ofValue(Objects.toString(value, ""));
+        }
+
         CopyColumn toColumn() {
-            return new CopyColumn(name, ColumnProfile.ofValue(value).inferType(DecimalMark.POINT, null), true);
+            return new CopyColumn(name, createProfile().inferType(DecimalMark.POINT, null), true);
         }
     }
 
@@ -44,7 +49,7 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
             if (parts.length == 2
                     && isLoaded.test(name)
                     && ColumnMatching.findMatches(name, file.getColumns()).isEmpty()) {
-                String value = parts[1].equals(NULL_VALUE) ? "" : decodeEscapes(parts[1]);
+                String value = parts[1].equals(NULL_VALUE) ? null : decodeEscapes(parts[1]);
                 if ((name + value).contains(REPLACEMENT_CHARACTER)) {
                     throw new LoadException(
                             "%s: the directory name %s or its percent escapes are not UTF-8; rename it, and write %% as %%25"
@@ -77,7 +82,7 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
         int partitionIndex = columnIndex - file.getColumns().size();
         return partitionIndex < 0
                 ? file.getOutlineEvidence(columnIndex)
-                : ColumnProfile.ofValue(partitions.get(partitionIndex).value()).outline;
+                : partitions.get(partitionIndex).createProfile().outline;
     }
 
     @Override

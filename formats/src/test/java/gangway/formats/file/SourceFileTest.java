@@ -499,6 +499,32 @@ class SourceFileTest {
     }
 
     @Test
+    void readsAnEmptyPartitionValueAsAnEmptyString() throws IOException {
+        Files.writeString(Files.createDirectory(directory.resolve("region=")).resolve("part.csv"), "id,n\n1,5\n");
+
+        assertThat(readFile(directory, null)).isEqualTo("id bigint, n bigint, region text / 1|5|");
+    }
+
+    @Test
+    void refusesNullForATextColumnThatIsNotNull() throws IOException {
+        SourceFile file = openFile(writeFile("id,name\n1,a\n2,\n"), null);
+        List<CopyColumn> targets =
+                List.of(new CopyColumn("id", DataType.BIGINT, true), new CopyColumn("name", DataType.TEXT, false));
+
+        assertThatThrownBy(() -> formatRows(file, targets)).hasMessageContainingAll("line 3", "NOT NULL");
+    }
+
+    @Test
+    void acceptsAnExtraEmptyFieldOnlyInAllRows() throws IOException {
+        assertThat(readFile(writeFile("id,amount,discount\n1,950,,\n2,80,5,\n"), null))
+                .isEqualTo("id bigint, amount bigint, discount bigint / 1|950|\\N / 2|80|5");
+        for (String rows : List.of("1,950,\n2,1,250,\n3,80,5\n", "2,1,250,\n1,950,\n3,80,5\n")) {
+            assertThatThrownBy(() -> readFile(writeFile("id,amount,discount\n" + rows), null))
+                    .hasMessageContainingAll("line 3 has", "line 2 has", "in quotes");
+        }
+    }
+
+    @Test
     void refusesPartitionValueThatIsNotUtf8() throws IOException {
         Files.writeString(Files.createDirectory(directory.resolve("rate=10%AB")).resolve("part.csv"), "id,n\n1,5\n");
 

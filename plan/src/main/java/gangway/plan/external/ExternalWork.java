@@ -1,6 +1,7 @@
 package gangway.plan.external;
 
 import gangway.columnar.DataType;
+import gangway.columnar.SinceVersion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.ScanColumn;
 import java.util.Collections;
@@ -24,7 +25,8 @@ public sealed interface ExternalWork {
             String tableName,
             List<ColumnDefinition> columns,
             boolean hasColumnList,
-            Map<String, List<String>> options)
+            Map<String, List<String>> options,
+            @SinceVersion(2) List<String> unlistedColumnNames)
             implements ExternalWork {
         @Override
         public List<DataType> getOutputTypes() {

@@ -50,6 +50,7 @@ final class ParquetSplitFormat implements DownloadSource.UnitFormat<ParquetSplit
                 work.tableName(),
                 List.copyOf(Lists.transform(
                         work.columns(), column -> new CopyColumn(column.name(), column.type(), column.isNullable()))),
+                work.unlistedColumnNames(),
                 ParquetOptions.parse(work.options(), /* isInput= */ true, work.hasColumnList()),
                 session);
     }

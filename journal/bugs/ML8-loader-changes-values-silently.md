@@ -1,0 +1,25 @@
+# ML8, MY7, MF8, NL1, ML6: the loader stored other values than the file had
+
+## Found by
+
+The independent tests of clients and of loads.
+
+## Symptom, cause and fix
+
+| Id | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| ML8 | NULL became `''` in a `text NOT NULL` column. | `appendEmpty` had that undocumented exception. | 23502, as for other types and for `COPY`. |
+| MY7 | The directory `region=` loaded as NULL. | The empty string stood for Hive's marker of NULL. | The two values are distinct. |
+| MF8 | With a column list, the file's `margin %` went to `margin`, although the table had both. | Workers knew only the listed columns. | The plan names the others too, from cluster version 2. |
+| NL1 | The row `2,1,250.00,` under three names stored 1 and 250.00. | Any row could have extra empty fields. | All rows must have the same extra fields. |
+| ML6 | `1234.0` was refused in a serial column. | The JDBC driver names its type `bigserial`, which fell back to text. | Those names are mapped. |
+
+NL1 still loads if *every* row has a delimiter in an unquoted value and an empty last column. Such a file cannot be told from one whose rows end with a delimiter.
+
+## Test
+
+`SourceFileTest` (ML8, MY7, NL1), `ObjectCopyTest.columnListDoesNotRedirectTheColumnOfAnUnlistedOne` and `LoadCommandTest.readsNumberFormsIntoASerialColumn`.
+
+## Cost
+
+A CSV file in which only some rows end with extra delimiters is refused.
