@@ -12,6 +12,7 @@ The independent tests of history, functions and materialized views. A reading of
 | | An open `CREATE SNAPSHOT` took a successor of its schema | Likewise | `RequireSchema` and its `USAGE` |
 | MF3 | An open `PURGE` erased a table that had been undropped and given away | `EraseHistory` had no precondition | `RequireDroppedTable`. `VACUUM` and the console now derive preconditions too. |
 | MF4 | An open rename undid a function's new default | The hash listed its fields by hand | `RecordHasher` covers every record component |
+| | An open rename of a function committed after a new view called it. `InterleavedCatalogChangeTest` found this. | Only the statement looked for callers | `RequireDependentViews` |
 | MH1 | A slow refresh over HTTP overwrote a later one | The statement recorded no read, so its guard had no version | It records the table that it writes |
 | MF2 | Two restores both committed | The guard depended on a row count that included the transaction's own rows | The guard is added unless the transaction deletes a committed row |
 

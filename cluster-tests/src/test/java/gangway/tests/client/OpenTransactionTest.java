@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction must not commit against a state that its statement never saw. {@code #} stands for a name of the test's own. */
 final class OpenTransactionTest extends ClientTestBase {
@@ -97,6 +98,12 @@ final class OpenTransactionTest extends ClientTestBase {
     void renameConflictsWithNewFunctionHeader(String header) throws SQLException {
         execute(client, "CREATE FUNCTION #(x int DEFAULT 1) RETURNS int RETURN x");
         assertConflict("ALTER FUNCTION #(int) RENAME TO #_new", "CREATE OR REPLACE FUNCTION #" + header + " RETURN x");
+    }
+
+    @Test
+    void functionRenameConflictsWithNewViewThatCallsIt() throws SQLException {
+        execute(client, "CREATE FUNCTION #() RETURNS int RETURN 1");
+        assertConflict("ALTER FUNCTION #() RENAME TO #_new", "CREATE VIEW #_view AS SELECT #()");
     }
 
     @ParameterizedTest
@@ -212,6 +219,36 @@ final class OpenTransactionTest extends ClientTestBase {
         execute(client, "COMMIT");
 
         assertRows("1|11", "2|22", "4|40");
+    }
+
+    @Test
+    void autocommitBatchConflictsOnceAFlushHasAnsweredIt() throws Exception {
+        assertThat(syncAfterRivalCommit(UPSERT_SQL.formatted(1, 11))).contains("E:40001");
+        assertRows("1|110", "2|20");
+    }
+
+    @Test
+    @ExpectedToFail("NC3")
+    void repeatsAutocommitBatchWhoseRowsAFlushHasSent() throws Exception {
+        assertThat(syncAfterRivalCommit("UPDATE # SET v = v + 1 WHERE k = 1 RETURNING v"))
+                .doesNotContain("E:40001");
+    }
+
+    /** Sends {@code sql} twice and a Flush, changes key 1 on another connection, and returns all replies up to the Sync. */
+    private List<String> syncAfterRivalCommit(String sql) throws Exception {
+        execute(client, KEYED_TABLE_SQL);
+        try (WireClient wire = WireClient.openSession(getSqlPort(0), "admin")) {
+            wire.sendMessage('P', "", sql.replace("#", name), (short) 0);
+            for (int index = 0; index < 2; index++) {
+                wire.sendMessage('B', "", "", (short) 0, (short) 0, (short) 0);
+                wire.sendMessage('E', "", 0);
+            }
+            wire.sendMessage('H');
+            wire.awaitReply();
+            execute(otherClient, "UPDATE # SET v = v + 100 WHERE k = 1");
+            wire.sendMessage('S');
+            return wire.readReplies();
+        }
     }
 
     private void sendUpsertBatch(int firstKey, int lastKey) throws SQLException {

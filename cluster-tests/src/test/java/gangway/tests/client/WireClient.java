@@ -158,6 +158,13 @@ final class WireClient implements AutoCloseable {
         return new String(lastRow, offset, lastRow.length - offset, UTF_8);
     }
 
+    /** Returns once the server has sent something, which stays unread. */
+    void awaitReply() throws IOException {
+        input.mark(1);
+        assertThat(input.read()).isNotNegative();
+        input.reset();
+    }
+
     List<String> runQuery(String sql) throws IOException {
         sendMessage('Q', sql);
         return readReplies();

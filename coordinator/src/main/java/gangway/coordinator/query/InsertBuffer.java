@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of a transaction's consecutive {@code INSERT ... VALUES} statements. Drivers send a batch as one statement
  * per row; buffering them makes the batch one ticket and one file per shard. It also takes the upserts of one table whose
  * outcome is {@linkplain ChangeTemplate#isPredictable predictable}. Those are stored as of a {@link TableSnapshot}, unless they are
- * the only statement of their transaction, which takes effect at its commit.
+ * the only statement of their transaction and are answered only after its commit.
  */
 final class InsertBuffer {
     private static final long MAX_BUFFERED_BYTES = 64L << 20;
@@ -46,6 +46,7 @@ final class InsertBuffer {
     private long upsertBytes;
     private @Nullable TableSnapshot snapshot;
     private int lastUpsertBatchSize;
+    private boolean isAnswered;
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
     private final SessionMemory memory;
@@ -140,6 +141,10 @@ final class InsertBuffer {
         }
     }
 
+    void markAnswered() {
+        isAnswered = upserts != null;
+    }
+
     boolean hasRows(TableDefinition table) {
         return rowsByTableId.containsKey(table.id())
                 || (upserts != null && upserts.input().getTable().id() == table.id());
@@ -148,7 +153,10 @@ final class InsertBuffer {
     void flushRows() {
         // These go first, because the later writes of the transaction may not apply to the version of their snapshot.
         if (upserts != null) {
-            var _ = new ChangeRunner(session, tickets, session.getTransaction().isSingleStatement() ? null : snapshot)
+            var _ = new ChangeRunner(
+                            session,
+                            tickets,
+                            session.getTransaction().isSingleStatement() && !isAnswered ? null : snapshot)
                     .storeChanges(
                             upserts.input(),
                             upserts.queries(),
@@ -169,6 +177,7 @@ final class InsertBuffer {
         upserts = null;
         upsertBytes = 0;
         lastUpsertBatchSize = 0;
+        isAnswered = false;
         if (snapshot != null) {
             snapshot.release().run();
             snapshot = null;

@@ -403,6 +403,11 @@ public final class QueryRunner {
         return directory;
     }
 
+    /** Declares that the client has the results of the buffered statements. */
+    public void markInsertsAnswered() {
+        insertBuffer.markAnswered();
+    }
+
     public void discardInserts() {
         insertBuffer.discardRows();
     }

@@ -39,6 +39,7 @@ public final class Session implements AutoCloseable {
     private final Runnable onClose;
     private final PreparedStatements preparedStatements = new PreparedStatements();
     private final Portals portals;
+    private final QueryRunner queries;
     private final TransactionControl transactionControl;
     private final AutocommitRetry retry;
     private final StatementDispatcher dispatcher;
@@ -55,7 +56,7 @@ public final class Session implements AutoCloseable {
         secretKey = registration.secretKey();
         portals = new Portals(state.getMemory(), state.getTransaction()::getSavepointId);
         messageAllocation = state.getMemory().openAllocation();
-        QueryRunner queries = new QueryRunner(state, directory);
+        queries = new QueryRunner(state, directory);
         transactionControl = new TransactionControl(state, queries, portals);
         retry = new AutocommitRetry(state, transactionControl, queries::createResolver);
         dispatcher = new StatementDispatcher(
@@ -219,6 +220,7 @@ public final class Session implements AutoCloseable {
     /** Declares that the client has the result of the latest statement, which therefore must not run again. */
     public void preventRetry() {
         retry.forgetWrite();
+        queries.markInsertsAnswered();
     }
 
     /** Returns whether the end of the request would commit a request id. */

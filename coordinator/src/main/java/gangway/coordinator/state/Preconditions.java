@@ -124,6 +124,11 @@ public final class Preconditions {
                 requireDefinition(view.id());
                 requireDependencies(view);
                 requireInnerViews(view, new HashSet<>());
+                // A function can be renamed only while no view calls it.
+                if (view.function() != null
+                        && !view.name().name().equals(getName(view.id()).name())) {
+                    requireDependentViews(view.id(), getName(view.id()));
+                }
             }
             case CatalogChange.DropRelation(long relationId) -> {
                 requireRelationOwner(relationId);

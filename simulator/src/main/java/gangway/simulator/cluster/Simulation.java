@@ -24,7 +24,7 @@ public final class Simulation {
     private static final long PROGRESS_TIMEOUT_MILLIS = 90_000;
 
     private static final long POLL_INTERVAL_MILLIS = 500;
-    private static final int UPGRADE_SEED_INTERVAL = 4;
+    public static final int UPGRADE_SEED_INTERVAL = 4;
 
     final EventLoop loop;
     final Scenario scenario;

@@ -190,6 +190,8 @@ enum PlantedBug {
                     SWAP_IGNORES_DURABILITY,
                     COPY_SKIPS_DELETIONS,
                     COPY_READS_COMPACTED_FILES_TWICE -> PlantedBugTest.LayoutCheck.class;
+            // From cluster version 2, the refusal of late commands hides most of their effects.
+            case RELEASE_BY_TICKET_ID, STALE_CATALOG_AFTER_EXPIRY -> PlantedBugTest.UpgradeCheck.class;
             default -> PlantedBugTest.FaultCheck.class;
         };
     }

@@ -25,6 +25,14 @@ final class PlantedBugTest {
         }
     }
 
+    /** Runs one seed that starts at the oldest cluster version. */
+    public static final class UpgradeCheck implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            new Simulation(seed * Simulation.UPGRADE_SEED_INTERVAL, null).runScenario();
+        }
+    }
+
     /** Runs one seed with faults and layout changes. */
     public static final class LayoutCheck implements LongConsumer {
         @Override
