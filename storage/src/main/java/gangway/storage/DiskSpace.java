@@ -1,14 +1,12 @@
 package gangway.storage;
 
+import gangway.columnar.DiskReserve;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 
 /** Tells whether the disk of a directory is nearly full. Thread-safe. */
 public final class DiskSpace {
-    private static final int RESERVE_DIVISOR = 10;
-    private static final long MAX_RESERVE_BYTES = 8L << 30;
-
     /** A write that fills the disk frees its space as it fails, and needs more for its next attempt. */
     private static final Duration SHORTAGE_AFTER_FAILURE = Duration.ofSeconds(10);
 
@@ -41,6 +39,6 @@ public final class DiskSpace {
     }
 
     private boolean isBelowReserve() {
-        return getFreeBytes() < Math.min(getTotalBytes() / RESERVE_DIVISOR, MAX_RESERVE_BYTES);
+        return getFreeBytes() < DiskReserve.computeReserveBytes(getTotalBytes());
     }
 }

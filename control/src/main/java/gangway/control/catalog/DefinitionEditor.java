@@ -36,7 +36,7 @@ final class DefinitionEditor {
                 TableDefinition definition = create.definition();
                 LayoutRules.checkKeys(definition, definition.distribution());
                 addName(definition.name(), definition.id());
-                draft.groups.addTable(create, draft.getWorkers(), draft.version);
+                draft.groups.addTable(create, draft);
                 draft.putTable(Table.createEmpty(definition, new ObjectAttributes(create.owner()), create.groupId()));
             }
             case CatalogChange.AlterTable(TableDefinition definition) -> alterTable(definition);

@@ -73,6 +73,12 @@ public record Epoch(
                 table == null ? List.of() : table.writes().getContents().writes());
     }
 
+    /** Returns the time up to which reads need the files of {@code writeId}, one of {@link #listWrites}. */
+    long getEndMicros(long writeId) {
+        DeletedRows.Bound bound = deletedRows.bounds().get(writeId);
+        return bound == null ? endMicros : bound.maxDeletionMicros();
+    }
+
     /** It keeps no privileges or comments, because a past read uses the present ones. {@code RESTORE TABLE} needs the sequences. */
     Epoch close(long timeMicros, Table lastTable) {
         return new Epoch(

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The placement groups of a {@link CatalogDraft}. A transaction copies the shard list of a group at most once. */
 final class GroupsDraft {
@@ -34,7 +35,9 @@ final class GroupsDraft {
     }
 
     /** Counts a new table in its group, and creates or moves the group if this is its only table. */
-    void addTable(CatalogChange.CreateTable create, List<Worker> workers, long catalogVersion) {
+    void addTable(CatalogChange.CreateTable create, CatalogDraft draft) {
+        List<Worker> workers = draft.getWorkers();
+        long catalogVersion = draft.version;
         TableDefinition table = create.definition();
         PlacementGroup group = groups.get(create.groupId());
         if (group == null) {
@@ -47,8 +50,11 @@ final class GroupsDraft {
                 mapShard(
                         group.id(),
                         shard,
-                        placement -> removeDeadReplicas(placement, workers)
-                                .assignWorkers(workerIndexes, catalogVersion - 1));
+                        placement -> draft.usesRulesOf(2)
+                                ? placement.assignWorkers(
+                                        keepReplicaCount(placement, workerIndexes), catalogVersion - 1)
+                                : removeDeadReplicas(placement, workers)
+                                        .assignWorkers(workerIndexes, catalogVersion - 1));
             }
             group = getGroup(group.id());
         }
@@ -117,7 +123,16 @@ final class GroupsDraft {
         shards.set(shard, function.apply(shards.get(shard)));
     }
 
-    /** A dead replica would count in the durability rule of a new table, so it stays only if no live one has all retained files. */
+    /** Adds to {@code workerIndexes} the workers that have no replacement. As in a repair, they may return with the only good copy. */
+    private static List<Integer> keepReplicaCount(ShardPlacement placement, List<Integer> workerIndexes) {
+        List<Integer> current = placement.getTargetWorkers();
+        return Stream.concat(workerIndexes.stream(), current.stream())
+                .distinct()
+                .limit(Math.max(workerIndexes.size(), current.size()))
+                .toList();
+    }
+
+    /** The rule before cluster version 2, which trusts one live replica with all retained files. */
     private static ShardPlacement removeDeadReplicas(ShardPlacement placement, List<Worker> workers) {
         List<Assignment> liveReplicas = placement.assignments().stream()
                 .filter(replica -> workers.get(replica.workerIndex()).isAlive())

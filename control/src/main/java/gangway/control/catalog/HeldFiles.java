@@ -51,7 +51,7 @@ record HeldFiles(CatalogDraft draft) {
         draft.groups.setRetainedWrites(table.groupId(), table.getId(), List.copyOf(writes));
     }
 
-    /** Throws if the worker of {@code removed} is alive, and has the only live copy of a held file of {@code shard}. */
+    /** The rule before cluster version 2. Throws if the worker of {@code removed} is alive, and has the only live copy of a held file of {@code shard}. */
     void checkRemoval(PlacementGroup group, int shard, Assignment removed) {
         Worker worker = draft.getWorkers().get(removed.workerIndex());
         List<Assignment> others = group.shards().get(shard).assignments().stream()
@@ -108,7 +108,7 @@ record HeldFiles(CatalogDraft draft) {
         }
     }
 
-    private static Map<Long, BitSet> indexShards(Iterable<Write> writes) {
+    static Map<Long, BitSet> indexShards(Iterable<Write> writes) {
         Map<Long, BitSet> shardsByWriteId = new HashMap<>();
         for (Write write : writes) {
             shardsByWriteId.computeIfAbsent(write.writeId(), _ -> new BitSet()).or(BitSet.valueOf(write.shardBitmap()));

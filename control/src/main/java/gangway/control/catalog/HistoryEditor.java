@@ -110,7 +110,7 @@ record HistoryEditor(CatalogDraft draft) {
         new DefinitionEditor(draft).addName(creation.definition().name(), tableId);
         long groupId = dropped.writes().isEmpty() ? creation.groupId() : dropped.groupId();
         if (dropped.writes().isEmpty()) {
-            draft.groups.addTable(creation, draft.getWorkers(), draft.version);
+            draft.groups.addTable(creation, draft);
         } else {
             draft.groups.countTable(groupId);
         }

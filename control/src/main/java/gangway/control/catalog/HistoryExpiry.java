@@ -3,17 +3,15 @@ package gangway.control.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -25,9 +23,6 @@ public final class HistoryExpiry {
 
     /** The managers admit no query while they apply a change. */
     private static final int MAX_DISCARDING_TABLE_COUNT = 512;
-
-    /** The part of its history that a team loses in each round while a worker is short of space. */
-    private static final int SHORTAGE_DIVISOR = 4;
 
     /** What a worker can be short of. The history that takes most of one need not take much of the other. */
     public enum Resource {
@@ -45,19 +40,30 @@ public final class HistoryExpiry {
     }
 
     /** An ended epoch or a history write, which a horizon of {@code endMicros} removes or reduces to the rows of snapshots. */
-    private record Item(long tableId, long endMicros, long byteCount, long segmentCount, Object metadata) {}
+    private record Item(long tableId, long endMicros, long byteCount, Object metadata) {}
 
     private final Catalog catalog;
     private final Map<Long, Long> horizonsByTableId = new TreeMap<>();
     private final Consumer<String> warnings;
 
+    private final SpaceExpiry spaceExpiry;
+    private final long recoveryIndex;
+
     public HistoryExpiry(Catalog catalog, Consumer<String> warnings) {
-        this.catalog = catalog;
-        this.warnings = warnings;
+        this(catalog, warnings, new SpaceExpiry(), /* recoveryIndex= */ 0);
     }
 
-    /** {@code shortages} has the resources that some worker has nearly used up. */
-    public List<CatalogChange> planExpiry(long nowMicros, Set<Resource> shortages, MemoryShortage memory) {
+    /** {@code recoveryIndex} is the state index of the latest forced recovery, or 0. */
+    public HistoryExpiry(Catalog catalog, Consumer<String> warnings, SpaceExpiry spaceExpiry, long recoveryIndex) {
+        this.catalog = catalog;
+        this.warnings = warnings;
+        this.spaceExpiry = spaceExpiry;
+        this.recoveryIndex = recoveryIndex;
+    }
+
+    /** {@code shortages} has the resources that workers have nearly used up. */
+    public List<CatalogChange> planExpiry(
+            long nowMicros, Collection<SpaceExpiry.Shortage> shortages, MemoryShortage memory) {
         Map<String, List<Long>> tableIdsByOwner = new TreeMap<>();
         Map<String, Long> bytesByOwner = new TreeMap<>();
         List<Long> discardingTableIds = new ArrayList<>();
@@ -89,12 +95,6 @@ public final class HistoryExpiry {
                         "it has reached its storage_limit");
             }
         });
-        for (Resource resource : shortages) {
-            expireLargestTeam(
-                    tableIdsByOwner,
-                    resource == Resource.DISK ? Item::byteCount : Item::segmentCount,
-                    resource == Resource.DISK ? "a worker is short of space" : "a worker has too many segments");
-        }
         // The loss of statistics may end the shortage.
         (discardingTableIds.size() < MAX_DISCARDING_TABLE_COUNT ? memory : MemoryShortage.NONE)
                 .excessBytesByTeam()
@@ -105,6 +105,7 @@ public final class HistoryExpiry {
                         excessBytes,
                         "it has reached its share of the cluster's metadata"));
         catalog.groups().values().forEach(this::expireLostFiles);
+        spaceExpiry.expireHistory(catalog, nowMicros, shortages, this);
         List<CatalogChange> changes = new ArrayList<>();
         if (!horizonsByTableId.isEmpty()) {
             changes.add(new CatalogChange.ExpireHistory(horizonsByTableId));
@@ -126,22 +127,6 @@ public final class HistoryExpiry {
         }
     }
 
-    private void expireLargestTeam(
-            Map<String, List<Long>> tableIdsByOwner, ToLongFunction<Item> measure, String reason) {
-        Map<String, List<Item>> itemsByOwner = new TreeMap<>(Maps.transformValues(tableIdsByOwner, this::listItems));
-        Map<String, Long> sizesByOwner = new TreeMap<>(Maps.transformValues(
-                itemsByOwner, items -> items.stream().mapToLong(measure).sum()));
-        if (!sizesByOwner.isEmpty()) {
-            Map.Entry<String, Long> largest = Collections.max(sizesByOwner.entrySet(), Map.Entry.comparingByValue());
-            expireOldest(
-                    largest.getKey(),
-                    requireNonNull(itemsByOwner.get(largest.getKey())),
-                    measure,
-                    Math.ceilDiv(largest.getValue(), SHORTAGE_DIVISOR),
-                    reason);
-        }
-    }
-
     private void expireOldest(
             String owner, List<Item> items, ToLongFunction<Item> measure, long amount, String reason) {
         long remainingAmount = amount;
@@ -155,9 +140,13 @@ public final class HistoryExpiry {
             }
         }
         if (last != null) {
-            warnings.accept("Team \"%s\" loses history up to %s, because %s"
-                    .formatted(owner, Instant.EPOCH.plus(last.endMicros(), ChronoUnit.MICROS), reason));
+            reportLoss(owner, last.endMicros(), reason);
         }
+    }
+
+    void reportLoss(String owner, long endMicros, String reason) {
+        warnings.accept("Team \"%s\" loses history up to %s, because %s"
+                .formatted(owner, Instant.EPOCH.plus(endMicros, ChronoUnit.MICROS), reason));
     }
 
     /** Returns what a higher horizon would free, oldest first. */
@@ -173,17 +162,12 @@ public final class HistoryExpiry {
                             tableId,
                             epoch.endMicros(),
                             epoch.table().writes().getByteCount(),
-                            countSegments(epoch.table().writes().getContents().writes()),
                             Arrays.asList(
                                     epoch, epoch.endMicros() == history.lastDeletionMicros() ? history.drop() : null)));
                 }
                 for (Write write : epoch.deletedRows().listWrites()) {
                     tableItems.add(new Item(
-                            tableId,
-                            epoch.deletedRows().getMaxDeletionMicros(write),
-                            write.countBytes(),
-                            countSegments(List.of(write)),
-                            write));
+                            tableId, epoch.deletedRows().getMaxDeletionMicros(write), write.countBytes(), write));
                 }
             }
             tableItems.stream()
@@ -194,14 +178,10 @@ public final class HistoryExpiry {
         return items;
     }
 
-    private static long countSegments(List<Write> writes) {
-        return writes.stream()
-                .flatMapToLong(write -> Arrays.stream(write.shardBitmap()))
-                .map(Long::bitCount)
-                .sum();
-    }
-
-    /** No move of a shard can end while it lists a file that no replica has. */
+    /**
+     * No move of a shard can end while it lists a file that no replica has. A file from before a forced recovery does not count as
+     * lost, because a worker that registers at any later time may have it.
+     */
     private void expireLostFiles(PlacementGroup group) {
         for (int shard = 0;
                 shard < group.shards().size() && !group.retainedWritesByTable().isEmpty();
@@ -216,6 +196,7 @@ public final class HistoryExpiry {
                 for (RetainedWrite write : table.getValue()) {
                     if (history != null
                             && write.isHeld()
+                            && write.writeId() > recoveryIndex
                             && write.hasShard(shard)
                             && !Iterables.any(replicas, replica -> replica.hasFile(table.getKey(), write))) {
                         expireWrite(table.getKey(), history, write.writeId());
@@ -227,8 +208,7 @@ public final class HistoryExpiry {
 
     private void expireWrite(long tableId, TableHistory history, long writeId) {
         for (Epoch epoch : history.epochs()) {
-            DeletedRows.Bound bound = epoch.deletedRows().bounds().get(writeId);
-            long endMicros = bound == null ? epoch.endMicros() : bound.maxDeletionMicros();
+            long endMicros = epoch.getEndMicros(writeId);
             if (endMicros > history.horizonMicros()
                     && Iterables.any(epoch.listWrites(), write -> write.writeId() == writeId)) {
                 raiseHorizon(tableId, endMicros);
@@ -236,7 +216,12 @@ public final class HistoryExpiry {
         }
     }
 
-    private void raiseHorizon(long tableId, long horizonMicros) {
+    /** Returns whether this round has raised the table's horizon to {@code endMicros}. */
+    boolean isExpired(long tableId, long endMicros) {
+        return horizonsByTableId.getOrDefault(tableId, Long.MIN_VALUE) >= endMicros;
+    }
+
+    void raiseHorizon(long tableId, long horizonMicros) {
         if (horizonsByTableId.size() < MAX_CHANGED_TABLE_COUNT) {
             horizonsByTableId.merge(tableId, horizonMicros, Math::max);
         }

@@ -85,7 +85,7 @@ record LayoutEditor(CatalogDraft draft) {
             return shards;
         });
         if (groupId != old.groupId()) {
-            draft.groups.addTable(swap.placement(), draft.getWorkers(), draft.version);
+            draft.groups.addTable(swap.placement(), draft);
             draft.groups.removeTable(old);
             LayoutRules.checkPlacement(
                     old.definition(),

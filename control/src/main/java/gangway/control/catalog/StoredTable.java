@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 public record StoredTable(
         long id, PlacementGroup group, @Nullable Table table) {
     public static StoredTable fromGroup(Catalog catalog, long tableId, PlacementGroup group) {
-        Table table = catalog.tables().get(tableId);
+        return fromGroup(catalog.tables(), tableId, group);
+    }
+
+    static StoredTable fromGroup(Map<Long, Table> tables, long tableId, PlacementGroup group) {
+        Table table = tables.get(tableId);
         return new StoredTable(tableId, group, table != null && table.groupId() == group.id() ? table : null);
     }
 
@@ -54,7 +58,7 @@ public record StoredTable(
     }
 
     /** Like {@link #listTableIdsAfter}, for the dropped tables only. */
-    public static Iterable<Long> listDroppedTableIdsAfter(Catalog catalog, long tableId) {
+    private static Iterable<Long> listDroppedTableIdsAfter(Catalog catalog, long tableId) {
         List<Iterable<Long>> sources = new ArrayList<>();
         for (PlacementGroup group : catalog.groups().values()) {
             sources.add(Iterables.filter(
@@ -82,6 +86,43 @@ public record StoredTable(
             }
         }
         return writes;
+    }
+
+    /**
+     * Returns the <i>data</i> of {@code shard}: the current writes and those that history holds. The other retained files serve only
+     * running transactions and the logs of absent managers, and never prevent the removal of a replica.
+     */
+    public List<StoredWrite> listDataWrites(int shard) {
+        return listDataWrites(shard, RetainedWrite.HELD);
+    }
+
+    /** Includes the files that left the table in {@code minRemovalVersion}, because a commit marks files as held only at its end. */
+    List<StoredWrite> listDataWrites(int shard, long minRemovalVersion) {
+        List<StoredWrite> writes = listWrites(shard);
+        writes.removeIf(
+                write -> write instanceof RetainedWrite removed && removed.removalVersion() < minRemovalVersion);
+        return writes;
+    }
+
+    /** Returns whether the catalog lists all data of {@code shard} as stored on {@code replica}. */
+    public boolean hasData(Assignment replica, int shard) {
+        return (id <= replica.copiedThroughTableId()
+                        && replica.getMissingWriteIds(id).isEmpty())
+                || Iterables.all(listDataWrites(shard), write -> replica.hasFile(id, write));
+    }
+
+    /** Returns whether {@code shard} has data from before the latest start at which {@code worker} may have lost files. */
+    public boolean hasDataFromEarlierBoot(Worker worker, int shard) {
+        return Iterables.any(listDataWrites(shard), write -> write.writeId() <= worker.durableSinceIndex());
+    }
+
+    /** Returns the views of the tables that have been dropped or have left a group, and still have files in it. */
+    public static List<StoredTable> listFormerViews(Catalog catalog) {
+        return catalog.groups().values().stream()
+                .flatMap(group -> group.retainedWritesByTable().keySet().stream()
+                        .map(tableId -> fromGroup(catalog, tableId, group)))
+                .filter(view -> view.table() == null)
+                .toList();
     }
 
     /** Returns the replicas of {@code shard}, each with the current and retained files that it lacks. */

@@ -4,11 +4,14 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CommitClock;
 import gangway.control.catalog.HistoryExpiry;
+import gangway.control.catalog.SpaceExpiry;
+import gangway.control.protocol.LostWrites;
 import gangway.control.protocol.ManagerMessage;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,11 @@ final class ExpiryScheduler {
     private @Nullable Round runningRound;
     private long nextRoundAtMillis = Long.MIN_VALUE;
     private long nextShortageAtMillis = Long.MIN_VALUE;
-    private final Set<HistoryExpiry.Resource> shortages = EnumSet.noneOf(HistoryExpiry.Resource.class);
+    private final Map<Integer, ManagerMessage.SpaceShortage> shortagesByWorker = new TreeMap<>();
+    private final Map<String, ManagerMessage.DiskReport> disksByWorker = new HashMap<>();
+
+    /** Only the running round uses it. */
+    private final SpaceExpiry spaceExpiry = new SpaceExpiry();
 
     /** The latest clock of the catalog, and a local time that is not before its commit. */
     private @Nullable CommitClock observedClock;
@@ -39,9 +46,13 @@ final class ExpiryScheduler {
         this.executor = executor;
     }
 
-    void onSpaceShortage(ManagerMessage.SpaceShortage shortage, long timeMillis) {
+    void onDiskReport(ManagerMessage.DiskReport report) {
+        disksByWorker.put(report.workerName(), report);
+    }
+
+    void onSpaceShortage(int workerIndex, ManagerMessage.SpaceShortage shortage, long timeMillis) {
         if (shortage.isUrgent() || timeMillis >= nextShortageAtMillis) {
-            shortages.addAll(shortage.resources());
+            shortagesByWorker.put(workerIndex, shortage);
         }
     }
 
@@ -65,9 +76,10 @@ final class ExpiryScheduler {
 
     private void startRound(long timeMillis) {
         Catalog catalog = context.state.getCatalog();
-        Set<HistoryExpiry.Resource> freedResources = EnumSet.copyOf(shortages);
-        if (!shortages.isEmpty()) {
-            shortages.clear();
+        List<SpaceExpiry.Shortage> shortages = listShortages();
+        long recoveryIndex = LostWrites.getRecoveryIndex(context.state.listLostWrites());
+        if (!shortagesByWorker.isEmpty()) {
+            shortagesByWorker.clear();
             nextShortageAtMillis = timeMillis + SHORTAGE_INTERVAL_MILLIS;
         }
         if (!catalog.history().tables().isEmpty()) {
@@ -78,10 +90,28 @@ final class ExpiryScheduler {
                     context.leaderTerm,
                     warnings,
                     CompletableFuture.supplyAsync(
-                            () -> new HistoryExpiry(catalog, warnings::add)
-                                    .planExpiry(nowMicros, freedResources, memory),
+                            () -> new HistoryExpiry(catalog, warnings::add, spaceExpiry, recoveryIndex)
+                                    .planExpiry(nowMicros, shortages, memory),
                             executor));
         }
+    }
+
+    private List<SpaceExpiry.Shortage> listShortages() {
+        List<SpaceExpiry.Shortage> shortages = new ArrayList<>();
+        shortagesByWorker.forEach((workerIndex, shortage) -> {
+            ManagerMessage.DiskReport disk = disksByWorker.get(shortage.workerName());
+            for (HistoryExpiry.Resource resource : shortage.resources()) {
+                if (disk != null || resource == HistoryExpiry.Resource.SEGMENTS) {
+                    shortages.add(new SpaceExpiry.Shortage(
+                            workerIndex,
+                            resource,
+                            shortage.isUrgent(),
+                            disk == null ? 0 : disk.totalBytes(),
+                            disk == null ? 0 : disk.freeBytes()));
+                }
+            }
+        });
+        return shortages;
     }
 
     /** Uses only monotonic clocks, so that a step of the leader's wall clock removes no history. */

@@ -1,17 +1,15 @@
 package gangway.control.manager;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
-import gangway.control.catalog.RetainedWrite;
 import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.StoredTable;
 import gangway.control.catalog.StoredWrite;
-import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
-import gangway.control.catalog.Write;
 import gangway.control.protocol.LostWrites;
 import gangway.control.protocol.ManifestRequest;
 import java.util.ArrayList;
@@ -20,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,25 +99,28 @@ final class RecoveredFiles {
     private boolean verifyRecoveredFiles(Catalog catalog) {
         long recoveryIndex = LostWrites.getRecoveryIndex(context.state.listLostWrites());
         if (verifiedRecoveryIndex != recoveryIndex) {
-            Stream<Table> tables = Stream.concat(
-                    Stream.ofNullable(catalog.tables().get(incompleteTableId)), catalog.tables().values().stream());
-            tables.filter(table -> lacksRecoveredFile(catalog, table, recoveryIndex))
+            Iterable<Long> tableIds = Iterables.concat(
+                    List.of(incompleteTableId), StoredTable.listTableIdsAfter(catalog, Long.MIN_VALUE));
+            Streams.stream(tableIds)
+                    .filter(tableId -> Iterables.any(
+                            StoredTable.listViews(catalog, tableId),
+                            table -> lacksRecoveredFile(catalog, table, recoveryIndex)))
                     .findFirst()
                     .ifPresentOrElse(
-                            table -> incompleteTableId = table.getId(), () -> verifiedRecoveryIndex = recoveryIndex);
+                            tableId -> incompleteTableId = tableId, () -> verifiedRecoveryIndex = recoveryIndex);
         }
         return verifiedRecoveryIndex == recoveryIndex;
     }
 
-    private boolean lacksRecoveredFile(Catalog catalog, Table table, long recoveryIndex) {
-        List<ShardPlacement> placements = catalog.getPlacement(table);
-        for (int shard = 0; shard < table.definition().getShardCount(); shard++) {
+    private boolean lacksRecoveredFile(Catalog catalog, StoredTable table, long recoveryIndex) {
+        List<ShardPlacement> placements = table.group().shards();
+        for (int shard = 0; shard < placements.size(); shard++) {
             List<Assignment> replicas = placements.get(shard).assignments().stream()
                     .filter(assignment -> hasComparedFiles(catalog.getWorker(assignment.workerIndex())))
                     .toList();
-            for (Write write : table.writes().listWrites(shard)) {
+            for (StoredWrite write : table.listDataWrites(shard)) {
                 if (write.writeId() <= recoveryIndex
-                        && replicas.stream().noneMatch(replica -> replica.hasFile(table.getId(), write))) {
+                        && replicas.stream().noneMatch(replica -> replica.hasFile(table.id(), write))) {
                     return true;
                 }
             }
@@ -137,10 +137,6 @@ final class RecoveredFiles {
 
     /** Returns the write of a file that the table or its history lists. No reader from before the recovery needs any other. */
     private static @Nullable StoredWrite findWrite(StoredTable table, FileId file) {
-        return Iterables.find(
-                table.listWrites(file.shard()),
-                write -> write.writeId() == file.writeId()
-                        && !(write instanceof RetainedWrite removed && !removed.isHeld()),
-                null);
+        return Iterables.find(table.listDataWrites(file.shard()), write -> write.writeId() == file.writeId(), null);
     }
 }

@@ -108,7 +108,7 @@ final class WorkerMonitor {
     void onSpaceShortage(ManagerMessage.SpaceShortage shortage, long timeMillis) {
         Worker worker = context.state.findWorker(shortage.workerName());
         if (context.isLeader() && worker != null && worker.isBoot(shortage.bootId())) {
-            expiry.onSpaceShortage(shortage, timeMillis);
+            expiry.onSpaceShortage(worker.index(), shortage, timeMillis);
         }
     }
 
@@ -116,6 +116,7 @@ final class WorkerMonitor {
         Worker worker = context.state.findWorker(report.workerName());
         if (worker != null && worker.isBoot(report.bootId())) {
             auditLimit.onDiskReport(report);
+            expiry.onDiskReport(report);
         }
     }
 

@@ -165,7 +165,7 @@ final class CatalogHistoryTest {
             commit(new CatalogChange.TruncateTable(TABLE_ID));
         }
 
-        commit(planExpiry(0, HistoryExpiry.Resource.SEGMENTS));
+        commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.SEGMENTS, false, 0, 0)));
 
         assertThat(catalog.history().tables()).containsKey(2L);
         assertThat(catalog.history().tables().get(TABLE_ID).byteCount()).isEqualTo(6);
@@ -185,7 +185,7 @@ final class CatalogHistoryTest {
         commit(new CatalogChange.CreateSnapshot("close", "archive", false, List.of(), List.of(3L)));
         commit(new CatalogChange.DropRelation(2), new CatalogChange.DropRelation(3));
 
-        commit(planExpiry(0, HistoryExpiry.Resource.DISK));
+        commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.DISK, false, 100_000, 9_800)));
 
         assertThat(warnings).singleElement().asString().contains("\"admin\"");
         assertThatThrownBy(() -> PastTables.findVersion(catalog, TABLE_ID, TABLE_NAME, times.get(1)))
@@ -339,7 +339,7 @@ final class CatalogHistoryTest {
                 mergesHistory);
     }
 
-    private CatalogChange[] planExpiry(long delayMillis, HistoryExpiry.Resource... shortages) {
+    private CatalogChange[] planExpiry(long delayMillis, SpaceExpiry.Shortage... shortages) {
         return new HistoryExpiry(catalog, warnings::add)
                 .planExpiry(
                         catalog.history().clock().timeMicros() + delayMillis * 1000, Set.of(shortages), memoryShortage)

@@ -10,6 +10,7 @@ import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.system.CheckedCatalog;
 import gangway.coordinator.system.NodeStatus;
 import gangway.plan.ResourceVector;
 import gangway.rpc.query.WorkerStatus;
@@ -45,6 +46,7 @@ public final class ClusterMonitor {
         var teams = controlPlane.readState(new ReadRequest.ListTeamActivities(), ReadResult.TeamActivities.class);
         var reservations =
                 controlPlane.readState(new ReadRequest.ListTeamReservations(), ReadResult.TeamReservations.class);
+        CompletableFuture<CheckedCatalog> checkedCatalog = CheckedCatalog.readCatalog(controlPlane);
         List<NodeStatus> nodes = NodeStatus.listNodes(
                 controlPlane,
                 Blocking.awaitFuture(
@@ -97,7 +99,7 @@ public final class ClusterMonitor {
                 nodes,
                 loads,
                 List.copyOf(threadsByTeam.values()),
-                TableHealth.listTables(catalog));
+                TableHealth.listTables(Blocking.awaitFuture(checkedCatalog)));
     }
 
     /** Returns a row without running threads. */

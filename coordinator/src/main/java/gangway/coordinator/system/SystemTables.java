@@ -43,19 +43,20 @@ public final class SystemTables {
 
     private record WorkerRow(Worker worker, WorkerStatus status) {}
 
-    /** {@code table} is null for the retained files of a dropped table. */
+    /** {@code table} is null for a dropped table. With {@code isUnchecked}, the replica may have unreported losses. */
     private record ShardRow(
             @Nullable QualifiedName table,
             int shardIndex,
             Shard shard,
             Replica replica,
             Worker worker,
-            boolean isReadable) {
+            boolean isReadable,
+            boolean isUnchecked) {
         String getState() {
             if (!worker.isAlive()) {
                 return "unreachable";
             }
-            return !replica.isInSync() ? "recovering" : replica.isRetiring() ? "retiring" : "in_sync";
+            return !replica.isInSync() || isUnchecked ? "recovering" : replica.isRetiring() ? "retiring" : "in_sync";
         }
     }
 
@@ -324,7 +325,8 @@ public final class SystemTables {
 
     /** Computes the rows of one table at a time, because a large catalog has tens of millions. */
     private Iterable<ShardRow> listShards(ScanRequest request) {
-        Catalog catalog = reader.readCatalog();
+        CheckedCatalog checked = ClusterReader.awaitReply(CheckedCatalog.readCatalog(queries.getControlPlane()));
+        Catalog catalog = checked.catalog();
         AccessControl access =
                 new AccessControl(request.identity(), catalog, request.access().isLocalCluster());
         Predicate<@Nullable Object> matchesSchema = request.createFilter("schema_name");
@@ -333,22 +335,25 @@ public final class SystemTables {
                 .transform(Table::definition)
                 .filter(table -> matchesSchema.test(table.name().schema())
                         && matchesName.test(table.name().name()))
-                .transformAndConcat(table -> listReplicas(catalog, table, access.hasPrivilege(table, Privilege.SELECT)))
+                .transformAndConcat(table -> listReplicas(checked, table, access.hasPrivilege(table, Privilege.SELECT)))
                 .filter(row -> !AuditSchema.containsRelation(requireNonNull(row.table()))
                         || !row.getState().equals("in_sync"))
-                .append(listRecoveringReplicasOfDroppedTables(catalog));
+                .append(listUnsyncedReplicasOfFormerGroups(checked));
     }
 
-    private static List<ShardRow> listRecoveringReplicasOfDroppedTables(Catalog catalog) {
+    /** The files of a dropped table, and of an earlier layout, show only while a replica is not in sync. */
+    private static List<ShardRow> listUnsyncedReplicasOfFormerGroups(CheckedCatalog checked) {
         List<ShardRow> rows = new ArrayList<>();
-        for (StoredTable table : FluentIterable.from(StoredTable.listDroppedTableIdsAfter(catalog, Long.MIN_VALUE))
-                .transformAndConcat(tableId -> StoredTable.listViews(catalog, tableId))) {
-            for (int shardIndex = 0; shardIndex < table.group().shards().size(); shardIndex++) {
-                Shard shard = new Shard(List.of(), table.listReplicas(shardIndex));
-                for (Replica replica : shard.replicas()) {
-                    Worker worker = catalog.getWorker(replica.workerIndex());
-                    if (worker.isAlive() && !replica.isInSync()) {
-                        rows.add(new ShardRow(null, shardIndex, shard, replica, worker, /* isReadable= */ false));
+        for (StoredTable stored : StoredTable.listFormerViews(checked.catalog())) {
+            TableDefinition table = checked.catalog().findTable(stored.id());
+            QualifiedName name = table == null ? null : table.name();
+            for (int shardIndex = 0; shardIndex < stored.group().shards().size(); shardIndex++) {
+                boolean hasData = !stored.listDataWrites(shardIndex).isEmpty();
+                for (ShardRow row : createRows(checked, stored, name, shardIndex, /* isReadable= */ false)) {
+                    if (hasData
+                            ? !row.getState().equals("in_sync")
+                            : row.getState().equals("recovering")) {
+                        rows.add(row);
                     }
                 }
             }
@@ -356,20 +361,34 @@ public final class SystemTables {
         return rows;
     }
 
-    private static List<ShardRow> listReplicas(Catalog catalog, TableDefinition table, boolean isReadable) {
+    private static List<ShardRow> listReplicas(CheckedCatalog checked, TableDefinition table, boolean isReadable) {
+        StoredTable stored =
+                StoredTable.listViews(checked.catalog(), table.id()).getFirst();
         List<ShardRow> rows = new ArrayList<>();
         for (int shardIndex = 0; shardIndex < table.getShardCount(); shardIndex++) {
-            Shard shard = catalog.getShard(table.id(), shardIndex);
-            for (Replica replica : shard.replicas()) {
-                rows.add(new ShardRow(
-                        table.name(),
+            rows.addAll(createRows(checked, stored, table.name(), shardIndex, isReadable));
+        }
+        return rows;
+    }
+
+    private static List<ShardRow> createRows(
+            CheckedCatalog checked,
+            StoredTable stored,
+            @Nullable QualifiedName name,
+            int shardIndex,
+            boolean isReadable) {
+        Table table = stored.table();
+        Shard shard = new Shard(
+                table == null ? List.of() : table.writes().listSegments(shardIndex), stored.listReplicas(shardIndex));
+        return shard.replicas().stream()
+                .map(replica -> new ShardRow(
+                        name,
                         shardIndex,
                         shard,
                         replica,
-                        catalog.getWorker(replica.workerIndex()),
-                        isReadable));
-            }
-        }
-        return rows;
+                        checked.catalog().getWorker(replica.workerIndex()),
+                        isReadable,
+                        checked.mayLackData(replica.workerIndex(), stored, shardIndex)))
+                .toList();
     }
 }
