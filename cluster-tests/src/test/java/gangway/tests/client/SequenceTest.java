@@ -83,7 +83,7 @@ class SequenceTest extends ClientTestBase {
         client.execute("SET statement_timeout = '4s'");
         var sqlState = client.startStatement("SELECT setval('notes_id_seq', 5000 + length(pg_sleep(3)::text))");
         otherClient.waitForRows(
-                "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'SELECT setval%'", "1");
+                "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT setval(_notes%pg_sleep%'", "1");
         cluster.pauseNode("manager-0");
         String state;
         try {
@@ -229,8 +229,7 @@ class SequenceTest extends ClientTestBase {
             client.execute("GRANT USAGE ON SCHEMA ledger TO sales", "GRANT UPDATE ON ledger.t TO sales");
             var sqlState = sales.startStatement("SELECT setval('ledger.t_id_seq', 70 + length(pg_sleep(3)::text))");
             otherClient.waitForRows(
-                    "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'SELECT setval%'",
-                    "1");
+                    "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT setval(_ledger%pg_sleep%'", "1");
             client.execute("REVOKE UPDATE ON ledger.t FROM sales");
             long value = Long.parseLong(
                     client.queryRows("SELECT nextval('ledger.t_id_seq')").getFirst());
