@@ -21,6 +21,7 @@ A past table took the present table's columns. Reads, views, `RESTORE TABLE` and
 A past table has the columns of its time. `PastNames` alone says which past table or column a name means: the one that had the name, and otherwise the
 present one, followed through its renames. A view that is older than the time keeps its objects. A column that did not exist is an error, but only if the
 pruned plan reads it, so that a `SELECT *` view of a table that has gained a column still works. `RestoredColumns` gives each past value a column that holds it exactly.
+A column whose type the distribution or a view fixes keeps it, if a query shows that every value survives the cast.
 
 From cluster version 2, an epoch records what renames and widenings replace (`EarlierNames`), and a view the time of its binding. `SetCommitTime` carries the version.
 

@@ -117,7 +117,6 @@ class PastDefinitionTest extends ClientTestBase {
 
     @Test
     void keepsTheNamesOfRotatedTables() throws SQLException {
-        String viewSql = "CREATE VIEW %s AS SELECT (TABLE current_month) AS a, (TABLE previous_month) AS b";
         client.execute(
                 "CREATE TABLE current_month AS SELECT 100 AS amount",
                 "CREATE TABLE previous_month AS SELECT 7 AS amount",
@@ -127,7 +126,7 @@ class PastDefinitionTest extends ClientTestBase {
                 "DROP TABLE previous_month",
                 "ALTER TABLE current_month RENAME TO previous_month",
                 "CREATE TABLE current_month (amount int)",
-                viewSql.formatted("later_view"));
+                "CREATE VIEW later_view AS SELECT (TABLE current_month) AS a, (TABLE previous_month) AS b");
 
         otherClient.assertError("72000", "SELECT * FROM previous_month " + time);
         otherClient.assertRows("SELECT * FROM earlier_view " + time, "100");
@@ -155,6 +154,26 @@ class PastDefinitionTest extends ClientTestBase {
 
         client.assertRows("TABLE charges", "1|40|100.55|2020-01-01 12:34:00|north|disputed");
         client.assertRows("INSERT INTO charges DEFAULT VALUES RETURNING id > 1, code > 40", "t|t");
+    }
+
+    @Test
+    void keepsATypeThatCannotChangeOnlyIfItHoldsEachValue() throws SQLException {
+        client.execute(
+                "CREATE TABLE fees AS SELECT 7::bigint AS id, 2.50::numeric(4, 2) AS amount",
+                "CREATE SNAPSHOT fitting FOR TABLE fees",
+                "UPDATE fees SET amount = 2.55",
+                "CREATE SNAPSHOT precise FOR TABLE fees",
+                "UPDATE fees SET id = 3000000000, amount = 2.50",
+                "CREATE SNAPSHOT large FOR TABLE fees",
+                "DROP TABLE fees",
+                "CREATE TABLE fees (id int, amount numeric(4, 1)) DISTRIBUTED BY (id)",
+                "CREATE VIEW fee_amounts AS SELECT amount FROM fees");
+
+        client.execute("RESTORE TABLE fees FOR SNAPSHOT fitting");
+
+        client.assertError("0A000", "RESTORE TABLE fees FOR SNAPSHOT precise");
+        client.assertError("0A000", "RESTORE TABLE fees FOR SNAPSHOT large");
+        client.assertRows("SELECT * FROM fees WHERE id = 7", "7|2.5");
     }
 
     @Test

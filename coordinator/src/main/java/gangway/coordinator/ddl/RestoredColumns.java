@@ -49,12 +49,12 @@ final class RestoredColumns {
         nextColumnId = table.nextColumnId();
     }
 
-    /** Adds the past columns that the table lacks, and gives converted columns their earlier types. */
-    TableDefinition restoreDefinition(QueryRunner queries) {
+    /** Adds the past columns that the table lacks, and gives converted columns their earlier types. {@code pastTableSql} reads the past. */
+    TableDefinition restoreDefinition(QueryRunner queries, String pastTableSql) {
         for (ColumnDefinition column : table.columns()) {
             ColumnDefinition source = past.findColumn(column);
             if (source != null) {
-                addSource(restoreType(column, source), source);
+                addRestoredColumn(column, source, queries, pastTableSql);
             } else {
                 addLaterColumn(column);
             }
@@ -81,6 +81,37 @@ final class RestoredColumns {
         TableDefinition restored = new RelationEditor(session, queries).setColumns(table, columns);
         links.forEach(session.getTransaction()::addChange);
         return restored;
+    }
+
+    /** A column whose type a view or the distribution fixes keeps it, if each past value survives the cast and the cast back. */
+    private void addRestoredColumn(
+            ColumnDefinition column, ColumnDefinition source, QueryRunner queries, String pastTableSql) {
+        try {
+            addSource(restoreType(column, source), source);
+        } catch (SqlException refusal) {
+            String name = SqlText.quoteIdentifier(source.name());
+            String value = "%s::%s".formatted(name, column.type());
+            String sql = "SELECT 1 FROM %s WHERE %s::%s::text IS DISTINCT FROM %s::text LIMIT 1"
+                    .formatted(pastTableSql, value, source.type(), name);
+            if (!returnsNoRows(queries, sql)) {
+                throw refusal;
+            }
+            addSource(column, source);
+            valuesByQuotedName.put(SqlText.quoteIdentifier(column.name()), value);
+        }
+    }
+
+    /** A cast that does not exist or fails counts as a row. */
+    private static boolean returnsNoRows(QueryRunner queries, String sql) {
+        try {
+            return queries.queryRows(sql).isEmpty();
+        } catch (SqlException exception) {
+            if (exception.getState() == SqlState.CANNOT_COERCE
+                    || exception.getState().getCode().startsWith("22")) {
+                return false;
+            }
+            throw exception;
+        }
     }
 
     private void addSource(ColumnDefinition column, ColumnDefinition source) {

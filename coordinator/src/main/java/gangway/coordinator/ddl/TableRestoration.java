@@ -38,7 +38,7 @@ record TableRestoration(SessionState session, QueryRunner queries) {
             session.getTransaction().addChange(new CatalogChange.TruncateTable(table.id()));
         }
         RestoredColumns columns = new RestoredColumns(session, table, past);
-        TableDefinition restored = columns.restoreDefinition(queries);
+        TableDefinition restored = columns.restoreDefinition(queries, name + " " + statement.versionText());
         queries.runWrite(
                 queries.analyzeQuery(
                         "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s %s"
