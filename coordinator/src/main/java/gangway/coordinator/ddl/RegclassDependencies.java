@@ -88,11 +88,10 @@ final class RegclassDependencies {
 
     static boolean dependsOn(
             CatalogView catalog, ViewDefinition dependent, QualifiedName target, Set<QualifiedName> visitedNames) {
-        return dependent.dependencies().stream()
-                .filter(visitedNames::add)
-                .anyMatch(name -> name.equals(target)
-                        || (findQuery(catalog.findRelation(name), catalog) instanceof ViewDefinition inner
-                                && dependsOn(catalog, inner, target, visitedNames)));
+        return dependent.dependencies().stream().filter(visitedNames::add).anyMatch(name -> {
+            ViewDefinition inner = findQuery(catalog.findRelation(name), catalog);
+            return name.equals(target) || (inner != null && dependsOn(catalog, inner, target, visitedNames));
+        });
     }
 
     /** Returns the definition of a view, a function or a materialized view, and null for anything else. */
