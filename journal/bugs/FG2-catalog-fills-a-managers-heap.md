@@ -1,4 +1,4 @@
-# FG2: an administrator's definitions can fill a manager's heap (open)
+# FG2: an administrator's definitions could fill a manager's heap
 
 ## Found by
 
@@ -11,17 +11,17 @@ its restart. In one run with faults, all three did. With 12 comments, or with th
 
 ## Cause
 
-Administrators are exempt from the limit of definitions, and the limit of a commit ignores the size of the catalog. Probably G1 also needs two regions
+Administrators were exempt from the limit of definitions, and the limit of a commit ignored the size of the catalog. Probably G1 also needs two regions
 for each such string.
 
 ## Fix
 
-None, and none was built. A restore runs as an administrator, so a limit must not refuse any catalog that the teams could have created together.
+That of [MX1](MX1-state-fills-the-managers-heap.md), which has no exemption, and counts large strings twice in the heap. The limit of a commit follows the free heap.
 
 ## Test
 
-`CatalogHeapTest.refusesAnAdministratorsDefinitionsBeforeTheManagerExits` is expected to fail. It adds comments one at a time.
+`CatalogHeapTest.refusesAnAdministratorsDefinitionsBeforeTheManagerExits`, which adds comments one at a time.
 
 ## Cost
 
-None.
+See MX1.
