@@ -160,7 +160,7 @@ final class RequestTracker {
                 failRequest(requestId, Command.REFUSED_WITHOUT_LEASE);
             }
         }
-        Map<Command, Long> requestIdsByCommand = new IdentityHashMap<>();
+        IdentityHashMap<Command, Long> requestIdsByCommand = new IdentityHashMap<>();
         confirmedCommands.forEach((requestId, command) -> requestIdsByCommand.put(command, requestId));
         for (Command command : refusedCommands) {
             Long requestId = requestIdsByCommand.get(command);
