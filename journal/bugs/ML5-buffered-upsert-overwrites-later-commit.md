@@ -31,4 +31,5 @@ driver divides a call at 256, and concurrent feeds would divide each other's wri
 
 ## Cost
 
-One more command for each buffer, which releases the pin. A transaction that stays idle with buffered upserts beyond `max_run_time` gets 40001 if its table has changed.
+One more command for each buffer, which releases the pin. On 8 shared cores of a saturated machine, `bin/feed --rows 200000 --connections 4 --seconds 12` gave 61,000 and 133,000 rows/s,
+alternating with 77,000 and 139,000 for 0.6.0; the first run of each was cold. A transaction that stays idle with buffered upserts beyond `max_run_time` gets 40001 if its table has changed.
