@@ -195,6 +195,22 @@ final class AccessLifetimeTest extends ClientTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"TABLE, '', finance, 403", "TABLE, PURGE, finance, 403", "VIEW, '', finance, 403", "TABLE, PURGE, sales, 200"})
+    void checksTheLastOwnerOfADroppedRelation(String kind, String option, String lastOwner, int expectedStatus)
+            throws Exception {
+        client.execute(
+                "CREATE %s finance.moved AS SELECT 1 AS id".formatted(kind),
+                "ALTER %s finance.moved OWNER TO sales".formatted(kind));
+        String path = runQuery("sam", "SELECT id FROM finance.moved");
+
+        client.execute(
+                "ALTER %s finance.moved OWNER TO %s".formatted(kind, lastOwner),
+                "DROP %s finance.moved %s".formatted(kind, option));
+
+        assertThat(fetchResult("sam", path).statusCode()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void servesAResultAfterItsTeamHasDroppedTheTable() throws Exception {
         runQuery("sam", "CREATE TABLE staged AS SELECT 41 + 1 AS id");

@@ -84,6 +84,7 @@ public final class ControlPlane {
 
     private final WritePauses writePauses = new WritePauses(this::getCatalog);
     private final SequenceReserver sequences = new SequenceReserver(this);
+    private final DroppedRelations droppedRelations = new DroppedRelations();
     private final String coordinatorName;
     private final RpcEndpoint endpoint;
     private final ManagerDirectory managers;
@@ -128,6 +129,10 @@ public final class ControlPlane {
     /** Returns the catalog replica, which may lack recent commits of other coordinators. */
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public DroppedRelations getDroppedRelations() {
+        return droppedRelations;
     }
 
     /** Returns the catalog version of the latest {@code ANALYZE} that this replica has applied, or 0. */
@@ -402,11 +407,13 @@ public final class ControlPlane {
                 endpoint.setClusterId(controller.getClusterId());
                 queryEffects.accept(effect);
                 catalog = updated;
+                droppedRelations.onCatalogUpdated();
                 int coordinatorId = controller.getCoordinatorId();
                 completions.add(() -> registration.complete(coordinatorId));
             }
             case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) -> {
                 pinsByRequestId.values().forEach(pin -> pin.trackChanges(changes));
+                droppedRelations.trackChanges(catalog, changes);
                 if (changes.stream().anyMatch(CatalogChange.SetStatistics.class::isInstance)) {
                     lastAnalyzeVersion = catalog.version() + 1;
                 }

@@ -1,5 +1,6 @@
 package gangway.coordinator.result;
 
+import gangway.coordinator.cluster.DroppedRelations;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
@@ -73,7 +74,7 @@ public record ResultSource(Identity submitter, List<ReadRelation> relations) {
     }
 
     /** Throws 42501 unless {@code reader} is an administrator, or is the submitter and may still read the relations. */
-    void requireReadable(AccessControl reader) {
+    void requireReadable(AccessControl reader, DroppedRelations dropped) {
         if (reader.identity().isAdministrator()) {
             return;
         }
@@ -86,11 +87,16 @@ public record ResultSource(Identity submitter, List<ReadRelation> relations) {
                 reader.requireHistory(table);
             } else if (relation != null) {
                 reader.requireReadable(relation);
-            } else if (!read.isOwned()) {
-                // The privilege may have been revoked before the drop.
-                throw new SqlException(
-                        SqlState.INSUFFICIENT_PRIVILEGE,
-                        "the result comes from another team's relation, which has been dropped");
+            } else {
+                // The privilege may have been revoked, or the relation transferred, before the drop.
+                String owner = dropped.findOwner(reader.catalog(), read.relationId());
+                if (!read.isOwned() || owner == null || !reader.identity().canActFor(owner)) {
+                    throw new SqlException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            read.isOwned() && owner == null
+                                    ? "the result comes from a dropped relation whose last owner is unknown"
+                                    : "the result comes from another team's relation, which has been dropped");
+                }
             }
         }
     }

@@ -97,7 +97,7 @@ public final class ResultTransfer {
         }
         if (ticket.writtenRowCount() == null) {
             Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());
-            result.getSource().requireReadable(new AccessControl(reader, catalog, isLocalCluster));
+            result.getSource().requireReadable(new AccessControl(reader, catalog, isLocalCluster), controlPlane.getDroppedRelations());
         }
         return result;
     }
