@@ -225,6 +225,37 @@ final class QueryHistoryTest {
     }
 
     @Test
+    void manyInsertsShareARowOnlyUnderATextThatDescribesEach() throws SQLException {
+        finance.execute("CREATE TABLE ledger.dumped (id int, note text)", "BEGIN");
+        for (int id = 0; id < 40; id++) {
+            finance.execute("INSERT INTO ledger.dumped VALUES (%s, 'a')".formatted(id));
+        }
+        finance.execute(
+                "INSERT INTO ledger.dumped (note) VALUES (upper('b'))",
+                "INSERT INTO ledger.dumped VALUES (40, 'c')",
+                "COMMIT");
+        finance.waitForRows(
+                "SELECT sql, statement_count, row_count FROM gangway.query_history WHERE sql LIKE 'INSERT INTO ledger.dumped%'"
+                        + " AND (statement_count > 1 OR sql LIKE '%upper%') ORDER BY 2",
+                "INSERT INTO ledger.dumped (note) VALUES (upper('b'))|1|1",
+                "INSERT INTO ledger.dumped VALUES (?, ?)|9|9");
+    }
+
+    @Test
+    void pipelineOfManyTextsOmitsTheConstantsThatDiffer() throws SQLException {
+        finance.execute("CREATE TABLE ledger.prices (id int PRIMARY KEY)");
+        try (Statement statement = finance.connection().createStatement()) {
+            for (int id = 100; id < 140; id++) {
+                statement.addBatch("DELETE FROM ledger.prices WHERE id = " + id);
+            }
+            statement.executeBatch();
+        }
+        finance.waitForRows(
+                "SELECT sql, statement_count FROM gangway.query_history WHERE sql LIKE 'DELETE FROM ledger.prices%'",
+                "DELETE FROM ledger.prices WHERE id = ?|40");
+    }
+
+    @Test
     void pipelineOfUpsertsHasEachText() throws SQLException {
         finance.execute("CREATE TABLE ledger.rates (id int PRIMARY KEY, rate int)");
         String upsert =

@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
 
 /** The rules for the texts of the query history. */
 public final class RecordedText {
+    /** The text of a row whose statements have no common shape. */
+    static final String MIXED_TEXT = "-- different statements that write rows of one table";
+
     static final int MAX_SQL_LENGTH = 64 << 10;
     /** The rest of a long {@code INSERT ... VALUES} is rows, of which the history would otherwise be a second copy. */
     private static final int MAX_VALUES_LENGTH = 4096;
@@ -48,6 +51,16 @@ public final class RecordedText {
     public static String truncateText(String sql) {
         boolean hasManyRows = sql.length() > MAX_VALUES_LENGTH && isInsertOfValues(sql);
         return truncateText(sql, hasManyRows ? MAX_VALUES_LENGTH : MAX_SQL_LENGTH);
+    }
+
+    /** Returns a text that is true of all statements which differ from {@code sql} only in constants and comments. */
+    public static String describeShape(String sql) {
+        try {
+            return SqlText.redactLiterals(sql);
+        } catch (SqlException _) {
+            // The text was truncated within a token.
+            return MIXED_TEXT;
+        }
     }
 
     /** Only comments may precede the match, so that one within a comment cannot hide the rest of another statement. */

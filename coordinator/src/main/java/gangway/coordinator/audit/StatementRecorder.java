@@ -41,13 +41,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The session's thread makes all calls but {@link #noteQuery} and {@link #noteReadRelation}, which a grant may make while that thread waits.
  */
 public final class StatementRecorder {
-    /** From this number of held statements, those of a batch share a record even if their texts differ. */
+    /** From this number of held statements, those of a batch share a record if they differ only in their constants. */
     public static final int MAX_SEPARATE_TEXT_COUNT = 32;
+
+    /** From this number, inserts of further shapes share a record too, so that the records of any load fit in its commit. */
+    private static final int MAX_SEPARATE_SHAPE_COUNT = 256;
 
     private static final long MAX_UNCOUNTED_BYTES = 256 << 10;
     private static final String INSERT_TAG_PREFIX = "INSERT 0 ";
     private static final SqlError ROLLED_BACK =
             new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back");
+
+    private record BatchShape(String table, String text) {}
 
     /** What a recorder needs to know of its session. */
     public interface Source {
@@ -72,6 +77,7 @@ public final class StatementRecorder {
     private final Map<String, RecordedStatement> latestBatches = new HashMap<>();
 
     private final Map<String, RecordedStatement> unflushedBatches = new HashMap<>();
+    private final Map<BatchShape, RecordedStatement> batchesByShape = new HashMap<>();
     private volatile @Nullable RecordedStatement current;
     private final SessionMemory.Allocation allocation;
     private long heldBytes;
@@ -92,7 +98,7 @@ public final class StatementRecorder {
         }
     }
 
-    /** Records the current statement, an {@code EXECUTE}, with the text of the statement that it runs. */
+    /** Records the current statement, an {@code EXECUTE} or a batch, with the text of what it runs. */
     public void replaceText(String sql) {
         RecordedStatement statement = current;
         if (statement != null) {
@@ -306,22 +312,41 @@ public final class StatementRecorder {
     private void holdInsert(RecordedStatement insert, long rowCount) {
         String table = Iterables.getOnlyElement(insert.tablesWritten);
         RecordedStatement batch = latestBatches.get(table);
+        BatchShape shape = null;
+        if (batch == null || !batch.sql.equals(insert.sql)) {
+            shape = heldStatements.size() < MAX_SEPARATE_TEXT_COUNT ? null : chooseShape(table, insert.sql);
+            batch = shape == null ? null : batchesByShape.get(shape);
+        }
         if (batch != null
                 && !insert.hasTicket
                 && batch.savepointId == insert.savepointId
                 && Objects.equals(batch.identity, insert.identity)
-                && batch.tablesRead.equals(insert.tablesRead)
-                && (heldStatements.size() >= MAX_SEPARATE_TEXT_COUNT || batch.sql.equals(insert.sql))) {
+                && batch.tablesRead.equals(insert.tablesRead)) {
             batch.statementCount += insert.statementCount;
             batch.bufferedRowCount = requireNonNull(batch.bufferedRowCount) + rowCount;
+            if (shape != null && !batch.sql.equals(insert.sql)) {
+                heldBytes -= batch.estimateBytes();
+                batch.sql = shape.text();
+                heldBytes += batch.estimateBytes();
+            }
         } else {
             batch = insert;
             holdStatement(batch);
-            latestBatches.put(table, batch);
+            if (shape != null) {
+                batchesByShape.put(shape, batch);
+            }
         }
+        latestBatches.put(table, batch);
         if (rowCount > 0 && !insert.hasTicket) {
             unflushedBatches.putIfAbsent(table, batch);
         }
+    }
+
+    private BatchShape chooseShape(String table, String sql) {
+        BatchShape shape = new BatchShape(table, RecordedText.describeShape(sql));
+        return batchesByShape.size() < MAX_SEPARATE_SHAPE_COUNT || batchesByShape.containsKey(shape)
+                ? shape
+                : new BatchShape(table, RecordedText.MIXED_TEXT);
     }
 
     /** Ends the current statement with the error that its client gets, and the held ones that this failure undoes. */
@@ -356,6 +381,7 @@ public final class StatementRecorder {
 
     private void rollBack(long firstSavepointId, SqlError commitError) {
         latestBatches.clear();
+        batchesByShape.clear();
         unflushedBatches.clear();
         while (!heldStatements.isEmpty() && heldStatements.getLast().savepointId >= firstSavepointId) {
             RecordedStatement statement = heldStatements.removeLast();
@@ -394,6 +420,7 @@ public final class StatementRecorder {
         heldBytes = 0;
         allocation.close();
         latestBatches.clear();
+        batchesByShape.clear();
         unflushedBatches.clear();
     }
 

@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import gangway.coordinator.audit.RecordedText;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
@@ -129,7 +130,7 @@ public final class StatementBatch implements AutoCloseable {
         }
     }
 
-    /** Gives the query history one record for each text. If there are many, it has one for each shape, with the text of the first. */
+    /** Gives the query history one record for each text. If there are many, it has one for each shape, without the constants. */
     private void recordStatements(List<Portal> range, List<StatementResult> rangeResults) {
         boolean hasFewTexts = range.stream()
                         .map(portal -> portal.getStatement().sentSql())
@@ -158,6 +159,10 @@ public final class StatementBatch implements AutoCloseable {
                 recorder.startStatement(statement.sentSql(), /* isParsed= */ true);
                 recorder.noteQuery(
                         session.getCatalogView(), statement.requireQuery().prepared());
+            }
+            if (indexes.stream()
+                    .anyMatch(index -> !range.get(index).getStatement().sentSql().equals(statement.sentSql()))) {
+                recorder.replaceText(RecordedText.describeShape(statement.sentSql()));
             }
             long rowCount = indexes.stream()
                     .map(index -> rangeResults.get(index).getWriteTag())
