@@ -3,14 +3,16 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
+import { signIn } from "./sign-in.js";
 
 const browser = await chromium.launch({ executablePath: process.env.GANGWAY_BROWSER });
 after(() => browser.close());
 
 /** @type {(username: string, password: string | undefined, fragment: string) => Promise<import("playwright-core").Page>} */
 async function openConsole(username, password = "", fragment) {
-  const page = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username, password } });
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
   await page.goto(`${process.env.CONSOLE_URL}/#/${fragment}`);
+  await signIn(page, username, password);
   return page;
 }
 
@@ -45,6 +47,6 @@ for (const [user, password, team, otherUser, otherTeam] of [
 
 test("another user's token shows nothing", async () => {
   const page = await openConsole("ana", process.env.OIDC_TOKEN, "history");
-  await page.getByText("could not be updated").waitFor();
+  await page.getByText("token authentication failed").waitFor();
   assert.equal(await page.getByRole("row").count(), 0);
 });

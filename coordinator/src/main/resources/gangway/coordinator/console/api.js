@@ -2,7 +2,7 @@
 
 /** @import { ClusterOverview, Identity, Point, QueryProfile, ResultRow, Team, Ticket } from "./types.js" */
 
-/** A local cluster has no passwords, so the console names the user. With TLS the browser asks for credentials. */
+/** A local cluster has no passwords, so the console names the user. With TLS it has a sign-in form. */
 export const IS_LOCAL_CLUSTER = location.protocol === "http:";
 
 export const HTTP_UNAVAILABLE = 503;
@@ -19,6 +19,14 @@ export class ApiError extends Error {
   }
 }
 
+/** Only this page's memory has them. The browser would keep those of its own dialog for all tabs, until it exits. */
+let credentials = "";
+
+/** @type {(userName: string, password: string) => void} */
+export function setCredentials(userName, password) {
+  credentials = `${userName}:${password}`;
+}
+
 /** @param {string} userName */
 export function setLocalUser(userName) {
   sessionStorage.setItem("user", userName);
@@ -31,15 +39,12 @@ export function setLocalUser(userName) {
  * @returns {Promise<Reply>}
  */
 async function sendRequest(path, options = {}) {
-  const credentials = new TextEncoder().encode(`${sessionStorage.getItem("user") || "admin"}:`);
-  /** @type {RequestInit} */
-  const localOptions = {
-    credentials: "omit",
-    headers: { Authorization: `Basic ${btoa(String.fromCharCode(...credentials))}` },
-  };
+  const login = IS_LOCAL_CLUSTER ? `${sessionStorage.getItem("user") || "admin"}:` : credentials;
   const response = await fetch(location.origin + path, {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-    ...(IS_LOCAL_CLUSTER && localOptions),
+    // This also keeps the browser from opening its dialog.
+    credentials: "omit",
+    headers: { Authorization: `Basic ${btoa(String.fromCharCode(...new TextEncoder().encode(login)))}` },
     ...options,
   }).catch((error) => {
     const otherCause = error.name === "TimeoutError" ? ", or is waiting for the managers" : "";

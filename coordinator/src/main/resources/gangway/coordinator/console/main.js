@@ -8,6 +8,7 @@ import { formatDuration } from "./format.js";
 import { createNodesPage } from "./nodes-page.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createQueryPage } from "./query-page.js";
+import { awaitSignIn } from "./sign-in.js";
 import { createTicketCard } from "./ticket-card.js";
 import { createTeamPage, createTeamsPage } from "./team-pages.js";
 
@@ -77,17 +78,28 @@ async function scheduleRefresh() {
       await refreshPage();
       errorBanner.hidden = true;
     } catch (error) {
-      errorBanner.textContent = `This page could not be updated, so its data may be old: ${/** @type {Error} */ (error).message}`;
-      errorBanner.hidden = false;
-      if (error instanceof ApiError && error.status === HTTP_UNAUTHORIZED) {
-        // Each further request would open the browser's password dialog again.
-        liveCheckbox.checked = false;
+      const { message } = /** @type {Error} */ (error);
+      const isUnauthorized = error instanceof ApiError && error.status === HTTP_UNAUTHORIZED;
+      if (isUnauthorized && !IS_LOCAL_CLUSTER) {
+        route = null;
+        container.replaceChildren();
+        errorBanner.hidden = true;
+        await awaitSignIn(message);
+        isRefreshRequested = true;
+      } else {
+        errorBanner.textContent = `This page could not be updated, so its data may be old: ${message}`;
+        errorBanner.hidden = false;
+        // Each further request would add a failed login to the history.
+        liveCheckbox.checked &&= !isUnauthorized;
       }
     }
     isRefreshing = false;
   }
 }
 
+if (!IS_LOCAL_CLUSTER) {
+  await awaitSignIn("");
+}
 userInput.disabled = !IS_LOCAL_CLUSTER;
 userInput.onchange = () => {
   setLocalUser(userInput.value.trim());
