@@ -49,7 +49,7 @@ final class LateCommandTest {
         return Stream.of(
                 CREATION,
                 new CatalogChange.AlterTeam("a", ControlFixture.createLimit(1)),
-                new CatalogChange.RecordSignOn("ana", 7, List.of("finance")),
+                new CatalogChange.RecordSignOn("ana", 7, List.of("finance"), 0),
                 new CatalogChange.EraseHistory(7),
                 new CatalogChange.CreateLocation("lake", "s3://lake/", "default"));
     }

@@ -1,5 +1,8 @@
 package gangway.tests.client;
 
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.JWSObject;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.nimbusds.jose.JOSEException;
@@ -47,7 +50,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class SignOnServers implements AutoCloseable {
     static final String AUDIENCE = "gangway";
     static final String LDAP_PASSWORD = "dïrectory password";
-    private static final String BASE = "dc=example,dc=com";
+    static final int MAX_SEARCH_ENTRY_COUNT = 20;
+    static final String BASE = "dc=example,dc=com";
     private static final String SEARCH_ACCOUNT = "cn=search";
 
     final InMemoryDirectoryServer directory;
@@ -84,6 +88,7 @@ final class SignOnServers implements AutoCloseable {
                 ports.getBasePort(),
                 credentials.sslContext().getServerSocketFactory(),
                 null));
+        config.setMaxSizeLimit(MAX_SEARCH_ENTRY_COUNT);
         config.addAdditionalBindCredentials(SEARCH_ACCOUNT, "search password");
         config.setAuthenticationRequiredOperationTypes(OperationType.SEARCH);
         config.addInMemoryOperationInterceptor(new InMemoryOperationInterceptor() {
@@ -177,6 +182,18 @@ final class SignOnServers implements AutoCloseable {
         return token.serialize();
     }
 
+    /** {@code payload} is JSON, which can have claims that a {@link JWTClaimsSet} omits. */
+    String signPayload(String type, String payload) throws JOSEException {
+        JWSObject token = new JWSObject(
+                new JWSHeader.Builder(JWSAlgorithm.RS256)
+                        .keyID(key.getKeyID())
+                        .type(new JOSEObjectType(type))
+                        .build(),
+                new Payload(payload));
+        token.sign(new RSASSASigner(key));
+        return token.serialize();
+    }
+
     String createToken(String user, String... groups) throws JOSEException {
         return signToken(createClaims(user, groups), key);
     }
@@ -205,7 +222,7 @@ final class SignOnServers implements AutoCloseable {
         directory.modify("cn=%s,%s".formatted(group, BASE), new Modification(type, "member", getEntryName(user)));
     }
 
-    private static String getEntryName(String user) {
+    static String getEntryName(String user) {
         return "uid=%s,%s".formatted(user, BASE);
     }
 

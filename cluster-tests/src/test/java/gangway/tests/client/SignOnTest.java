@@ -1,5 +1,7 @@
 package gangway.tests.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -201,6 +203,95 @@ final class SignOnTest {
             assertRefused("28000", "max", PASSWORD);
             max.assertError("28000", "TABLE rates");
         }
+    }
+
+    @Test
+    void olderTokenBringsBackNoGroup() throws Exception {
+        String oldToken = createTokenOfAge(300, "eva", "sellers", "fin-analysts");
+        try (SqlClient eva = connect("eva", oldToken)) {
+            eva.execute("SET ROLE finance", "RESET ROLE");
+            connect("eva", createTokenOfAge(200, "eva", "sellers")).close();
+            connect("eva", oldToken).close();
+            eva.assertError("42501", "SET ROLE finance");
+
+            // The newest token changes no group, but still supersedes the one before it.
+            connect("eva", createTokenOfAge(100, "eva", "sellers")).close();
+            connect("eva", createTokenOfAge(150, "eva", "sellers", "fin-analysts")).close();
+            connect("eva", servers.createToken("eva", "sellers", "fin-analysts")).close();
+            eva.assertError("42501", "SET ROLE finance");
+
+            String newToken = createTokenOfAge(50, "eva", "sellers", "newcomers");
+            connect("eva", newToken).close();
+            admin.execute("CREATE ROLE new_analysts FOR GROUP 'newcomers' TEAM finance");
+            connect("eva", newToken).close();
+            eva.execute("SET ROLE finance");
+
+            servers.addUser("eva", "cafeteria");
+            assertRefused("28000", "eva", PASSWORD);
+            assertRefused("28000", "eva", newToken);
+        }
+    }
+
+    private static String createTokenOfAge(int ageSeconds, String user, String... groups) throws Exception {
+        return SignOnServers.signToken(
+                servers.createClaims(user, groups).claim("iat", Instant.now().getEpochSecond() - ageSeconds),
+                servers.key);
+    }
+
+    @Test
+    void groupOfAnotherSubtreeGetsOnlyTheRolesOfItsDistinguishedName() throws Exception {
+        servers.addUser("ivo");
+        String unit = "ou=clubs," + SignOnServers.BASE;
+        String member = "member: " + SignOnServers.getEntryName("ivo");
+        servers.directory.add("dn: " + unit, "objectClass: organizationalUnit", "ou: clubs");
+        servers.directory.add("dn: cn=fin-analysts," + unit, "objectClass: groupOfNames", "cn: fin-analysts", member);
+        servers.directory.add(
+                "dn: cn=chess," + SignOnServers.BASE, "objectClass: groupOfNames", "cn: chess", "cn: sellers", member);
+        admin.execute("CREATE ROLE other_case FOR GROUP 'Chess' TEAM finance");
+        assertRefused("28000", "ivo", PASSWORD);
+
+        admin.execute("CREATE ROLE club FOR GROUP 'CN=fin-analysts, OU=clubs, DC=example, DC=com' TEAM sales");
+
+        try (SqlClient ivo = connect("ivo", PASSWORD)) {
+            ivo.assertError("42501", "SET ROLE finance");
+        }
+    }
+
+    @Test
+    void userWithMoreGroupsThanASearchReturnsLogsIn() throws Exception {
+        servers.addUser(
+                "bea",
+                Stream.concat(
+                                IntStream.range(0, SignOnServers.MAX_SEARCH_ENTRY_COUNT)
+                                        .mapToObj(index -> "project-" + index),
+                                Stream.of("sellers"))
+                        .toArray(String[]::new));
+        try (SqlClient bea = connect("bea", PASSWORD)) {
+            bea.execute("SET ROLE sales");
+            bea.assertError("42501", "SET ROLE finance");
+        }
+    }
+
+    @Test
+    void acceptsATokenAbove16KiB() throws Exception {
+        connect("gus", servers.createToken("gus", "sellers", "x".repeat(30_000))).close();
+        assertRefused("28P01", "gus", "x".repeat(17_000));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            application/at+jwt | 202 | "aud": "gangway", "exp": 4000000000
+            JWT                | 202 | "aud": ["gangway", "account"], "azp": "cli", "exp": 4000000000
+            JWT                | 202 | "aud": ["gangway", "wiki"], "azp": "gangway", "exp": 4000000000
+            JWT                | 401 | "aud": ["gangway", "wiki"], "azp": "wiki", "exp": 4000000000
+            JWT                | 401 | "aud": "gangway", "exp": null
+            JWT                | 401 | "aud": "gangway", "exp": 4000000000, "iat": 3999999000
+            logout+jwt         | 401 | "aud": "gangway", "exp": 4000000000
+            """)
+    void checksTheTypeAndClaimsOfAToken(String type, int expectedStatus, String claims) throws Exception {
+        String payload = "{\"iss\": \"%s\", \"sub\": \"ned\", \"groups\": [\"sellers\"], %s}"
+                .formatted(servers.getIssuer(), claims);
+        assertThat(submitQuery("Bearer " + servers.signPayload(type, payload))).isEqualTo(expectedStatus);
     }
 
     @Test

@@ -413,8 +413,12 @@ public sealed interface CatalogChange {
 
     record ChangeTeamRole(String team, String role, boolean isGrant) implements MembershipChange {}
 
-    /** Sets the groups of an external user. A user that does not exist is created with {@code newUserId}. */
-    record RecordSignOn(String userName, long newUserId, List<String> groups) implements MembershipChange {}
+    /**
+     * Sets the groups of an external user, unless the stored ones are newer than {@code groupsTimeMillis}. A user that does not exist is
+     * created with {@code newUserId}.
+     */
+    record RecordSignOn(String userName, long newUserId, List<String> groups, @SinceVersion(2) long groupsTimeMillis)
+            implements MembershipChange {}
 
     record DropTeam(String name) implements MembershipChange {}
 

@@ -21,7 +21,11 @@ record RoleEditor(CatalogDraft draft) {
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "user \"%s\" is not an external user".formatted(user.name()));
         }
-        mapGroups(user.withAccess(user.access().withGroups(signOn.groups(), List.of())), listMappedRoles());
+        if (signOn.groupsTimeMillis() >= user.access().groupsTimeMillis()) {
+            UserAccess access =
+                    user.access().withGroups(signOn.groups(), List.of()).withGroupsTime(signOn.groupsTimeMillis());
+            mapGroups(user.withAccess(access), listMappedRoles());
+        }
     }
 
     /** Follows each change of {@code changed}, which may be a dropped role. */

@@ -34,7 +34,7 @@ final class MessageReader {
         this.socket = socket;
     }
 
-    /** Charges later messages to a session. Those that precede it are small. */
+    /** Charges later messages to a session. The limits of the handshake bound those that precede it. */
     void setMemory(SessionMemory sessionMemory) {
         memory = sessionMemory;
         bufferAllocation = sessionMemory.openAllocation();
@@ -123,7 +123,7 @@ final class MessageReader {
                     "invalid message length %s: it must be between 4 and %s bytes".formatted(length, maxBytes));
         }
         int bodyLength = length - Integer.BYTES;
-        if (bodyLength > MAX_UNCOUNTED_BYTES) {
+        if (bodyLength > MAX_UNCOUNTED_BYTES && memory != null) {
             reserveMessage(bodyLength);
         }
         fillBuffer(bodyLength);

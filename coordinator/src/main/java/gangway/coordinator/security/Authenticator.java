@@ -1,5 +1,11 @@
 package gangway.coordinator.security;
 
+import gangway.control.catalog.UserAccess;
+import gangway.columnar.ClusterVersion;
+import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -92,8 +98,11 @@ public final class Authenticator {
         if (isExternal && directory != null) {
             return recordLogin(attempt, "ldap", () -> {
                 checkUserName(userName);
+                Set<String> mappedGroups = listMappedGroups(fetchCatalog());
                 return signOn(passwords.limitAttempt(
-                        userName, clientAddress, () -> directory.authenticate(userName, password, isRequest)));
+                        userName,
+                        clientAddress,
+                        () -> directory.authenticate(userName, password, mappedGroups, isRequest)));
             });
         }
         return recordLocalLogin(attempt, () -> verifyPassword(userName, password, clientAddress));
@@ -124,7 +133,10 @@ public final class Authenticator {
         return user == null || user.isExternal();
     }
 
-    /** Stores the groups of {@code external} that some role is for, so that later changes of the roles reach its open connections. */
+    /**
+     * Stores the groups of {@code external} that some role is for, so that later changes of the roles reach its open connections. The
+     * provider's newest statement decides, so an older token gets the stored groups.
+     */
     private Identity signOn(ExternalIdentity external) {
         String userName = external.userName();
         checkUserName(userName);
@@ -135,24 +147,37 @@ public final class Authenticator {
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "\"%s\" is the name of a local user or a role".formatted(userName));
         }
-        List<User> roles = catalog.users().values().stream()
-                .filter(role ->
-                        role.isRole() && !Collections.disjoint(role.access().groups(), external.groups()))
-                .toList();
-        List<String> groups = roles.stream()
-                .flatMap(role -> role.access().groups().stream())
-                .filter(external.groups()::contains)
-                .distinct()
-                .sorted()
-                .toList();
-        if (user == null && roles.stream().allMatch(role -> role.teams().isEmpty())) {
+        UserAccess stored = user == null ? UserAccess.DEFAULT : user.access();
+        Set<String> groups = new TreeSet<>(Sets.intersection(listMappedGroups(catalog), external.groups()));
+        long timeMillis = ClusterVersion.isActive(2) ? external.timeMillis() : 0;
+        if (timeMillis == 0 && stored.groupsTimeMillis() > 0) {
+            // A token of unknown age can only remove groups.
+            groups.retainAll(stored.groups());
+            timeMillis = stored.groupsTimeMillis();
+        }
+        long storedAgeMillis = timeMillis - stored.groupsTimeMillis();
+        boolean hasTeam = catalog.users().values().stream()
+                .anyMatch(role -> role.isRole()
+                        && !role.teams().isEmpty()
+                        && !Collections.disjoint(role.access().groups(), groups));
+        if (!hasTeam && (user == null || storedAgeMillis < 0)) {
             throw createRefusal("user", userName, NO_TEAM);
         }
-        if (user == null || !user.access().groups().equals(groups)) {
-            CatalogChange change = new CatalogChange.RecordSignOn(userName, controlPlane.allocateObjectId(), groups);
+        if (user == null
+                || storedAgeMillis > external.timeTolerance().toMillis()
+                || (storedAgeMillis >= 0 && !groups.equals(Set.copyOf(stored.groups())))) {
+            CatalogChange change = new CatalogChange.RecordSignOn(
+                    userName, controlPlane.allocateObjectId(), List.copyOf(groups), timeMillis);
             catalog = awaitManagers(controlPlane.commitTransaction(List.of(change), List.of()));
         }
         return selectRole(catalog, requireUser(catalog, userName), null);
+    }
+
+    private static Set<String> listMappedGroups(Catalog catalog) {
+        return catalog.users().values().stream()
+                .filter(User::isRole)
+                .flatMap(role -> role.access().groups().stream())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** {@code isRequest} tells whether the client logs in with each request, as HTTP clients do. */

@@ -1,5 +1,12 @@
 package gangway.coordinator.signon;
 
+import javax.naming.ldap.Rdn;
+import javax.naming.NameNotFoundException;
+import javax.naming.InvalidNameException;
+import javax.naming.SizeLimitExceededException;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
@@ -46,6 +53,18 @@ public final class LdapDirectory {
     private static final int MAX_CONCURRENT_LOGIN_COUNT = 32;
     private static final String GROUP_NAME_ATTRIBUTE = "cn";
 
+    private static final String MEMBER_FILTER = "(|(member={0})(uniqueMember={0}))";
+
+    /** JNDI starts the message of each result code that a server has sent with this. */
+    private static final String SERVER_REPLY_PREFIX = "[LDAP: error code";
+
+    /** An {@link LdapName} ignores case, but a group's own name is case-sensitive, as it is in a token. */
+    private record GroupEntry(LdapName name, String ownName) {
+        static GroupEntry fromName(LdapName name) {
+            return new GroupEntry(name, name.getRdns().getLast().getValue().toString());
+        }
+    }
+
     /** A class, so that no {@code toString} shows the password. */
     static final class Account {
         private final String name;
@@ -82,16 +101,20 @@ public final class LdapDirectory {
         this.searchAccount = searchAccount;
     }
 
-    /** Blocks. Returns null for an unknown user or a wrong password, and throws 57P03 if the server cannot tell. */
-    public @Nullable ExternalIdentity authenticate(String userName, String password, boolean acceptsRecentMatch) {
+    /**
+     * Blocks. Returns null for an unknown user or a wrong password, and throws 57P03 if the server cannot tell. The result has those of
+     * {@code mappedGroups} that the user is in.
+     */
+    public @Nullable ExternalIdentity authenticate(
+            String userName, String password, Set<String> mappedGroups, boolean acceptsRecentMatch) {
         // A server may take an empty password for an anonymous bind, and report success.
         if (password.isEmpty()) {
             return null;
         }
-        HashCode match = matchHash.hashString(userName + '\0' + password, UTF_8);
+        HashCode match = matchHash.hashString(userName + '\0' + password + '\0' + mappedGroups.hashCode(), UTF_8);
         ExternalIdentity identity = acceptsRecentMatch ? matches.getIfPresent(match) : null;
         if (identity == null) {
-            identity = askServer(userName, password);
+            identity = askServer(userName, password, mappedGroups);
             if (identity == null) {
                 matches.invalidate(match);
             } else {
@@ -101,7 +124,7 @@ public final class LdapDirectory {
         return identity;
     }
 
-    private @Nullable ExternalIdentity askServer(String userName, String password) {
+    private @Nullable ExternalIdentity askServer(String userName, String password, Set<String> mappedGroups) {
         Blocking.acquirePermit(permits);
         try {
             if (System.nanoTime() - outageEndNanos < 0) {
@@ -110,14 +133,20 @@ public final class LdapDirectory {
             DirContext context = connect(searchAccount);
             try {
                 String entryName = findUser(context, userName);
-                return entryName != null && canBind(new Account(entryName, password))
-                        ? new ExternalIdentity(userName, findGroups(context, entryName))
-                        : null;
+                if (entryName == null || !canBind(new Account(entryName, password))) {
+                    return null;
+                }
+                long timeMillis = System.currentTimeMillis();
+                return new ExternalIdentity(
+                        userName, findGroups(context, entryName, mappedGroups), timeMillis, MATCH_LIFETIME);
             } finally {
                 context.close();
             }
         } catch (NamingException exception) {
-            outageEndNanos = System.nanoTime() + OUTAGE_PAUSE.toNanos();
+            // An error that the server has sent may concern only this user, and costs the others no timeout.
+            if (!String.valueOf(exception.getMessage()).startsWith(SERVER_REPLY_PREFIX)) {
+                outageEndNanos = System.nanoTime() + OUTAGE_PAUSE.toNanos();
+            }
             SignOnProviders.logOutage(url, exception);
             throw SignOnProviders.createOutageError("LDAP server");
         } finally {
@@ -151,13 +180,50 @@ public final class LdapDirectory {
         }
     }
 
-    private Set<String> findGroups(DirContext context, String entryName) throws NamingException {
-        Set<String> groups = new HashSet<>();
-        for (SearchResult group :
-                search(context, groupBase, "(|(member={0})(uniqueMember={0}))", entryName, GROUP_NAME_ATTRIBUTE)) {
-            groups.addAll(listValues(group, GROUP_NAME_ATTRIBUTE));
+    private Set<String> findGroups(DirContext context, String entryName, Set<String> mappedGroups)
+            throws NamingException {
+        Map<String, LdapName> entriesByGroup = Maps.toMap(Sets.filter(mappedGroups, group -> !group.isEmpty()), this::resolveGroup);
+        Set<GroupEntry> memberships = new HashSet<>();
+        try {
+            memberships.addAll(searchGroups(context, groupBase, entryName));
+        } catch (SizeLimitExceededException _) {
+            // Paging is no remedy, because OpenLDAP applies its limit to all pages together.
+            for (LdapName group : Set.copyOf(entriesByGroup.values())) {
+                try {
+                    memberships.addAll(searchGroups(context, group, entryName));
+                } catch (NameNotFoundException _) {
+                    // The role is for a group of the other provider, or for one that does not exist yet.
+                }
+            }
         }
-        return Set.copyOf(groups);
+        return Set.copyOf(Maps.filterValues(entriesByGroup, name -> memberships.contains(GroupEntry.fromName(name)))
+                .keySet());
+    }
+
+    /** Returns the one entry that a role's {@code group} means: that of a distinguished name, or of a {@code cn} directly in the base. */
+    private LdapName resolveGroup(String group) {
+        try {
+            LdapName name = new LdapName(group);
+            if (name.startsWith(groupBase) && !name.isEmpty()) {
+                return name;
+            }
+        } catch (InvalidNameException | IllegalArgumentException | IndexOutOfBoundsException _) {
+            // It is a cn.
+        }
+        try {
+            return (LdapName) new LdapName(groupBase.getRdns()).add(new Rdn(GROUP_NAME_ATTRIBUTE, group));
+        } catch (InvalidNameException exception) {
+            throw new IllegalArgumentException("group must not be empty", exception);
+        }
+    }
+
+    private static List<GroupEntry> searchGroups(DirContext context, LdapName base, String entryName)
+            throws NamingException {
+        List<GroupEntry> groups = new ArrayList<>();
+        for (SearchResult group : search(context, base, MEMBER_FILTER, entryName, GROUP_NAME_ATTRIBUTE)) {
+            groups.add(GroupEntry.fromName(new LdapName(group.getNameInNamespace())));
+        }
+        return groups;
     }
 
     /** JNDI escapes {@code argument} when it inserts it into {@code filter}. */

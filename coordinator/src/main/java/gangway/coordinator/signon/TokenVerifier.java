@@ -1,5 +1,9 @@
 package gangway.coordinator.signon;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.Ascii;
+import com.nimbusds.jwt.JWTParser;
+import com.nimbusds.jwt.JWT;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
@@ -44,7 +48,11 @@ public final class TokenVerifier {
 
     private static final int MAX_DOCUMENT_BYTES = 1 << 20;
 
+    private static final String ACCESS_TOKEN_TYPE = "at+jwt";
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
     private final URI issuer;
+    private final String audience;
     private final String userClaim;
     private final String groupsClaim;
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -54,6 +62,7 @@ public final class TokenVerifier {
 
     TokenVerifier(URI issuer, String audience, String userClaim, String groupsClaim) throws IOException {
         this.issuer = issuer;
+        this.audience = audience;
         this.userClaim = userClaim;
         this.groupsClaim = groupsClaim;
         URL discoveryUrl = URI.create(
@@ -68,7 +77,12 @@ public final class TokenVerifier {
         processor.setJWSKeySelector(
                 new JWSVerificationKeySelector<>(Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC), keys));
         processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+                new DefaultJOSEObjectTypeVerifier<>(
+                JOSEObjectType.JWT,
+                new JOSEObjectType("application/jwt"),
+                new JOSEObjectType(ACCESS_TOKEN_TYPE),
+                new JOSEObjectType("application/" + ACCESS_TOKEN_TYPE),
+                null));
         processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
                 audience,
                 new JWTClaimsSet.Builder().issuer(issuer.toString()).build(),
@@ -78,11 +92,23 @@ public final class TokenVerifier {
     /** May block. Throws 28P01 for an invalid token, and 57P03 if the issuer's keys are unavailable. */
     public ExternalIdentity verifyToken(String token) {
         try {
-            JWTClaimsSet claims = processor.process(token, null);
+            JWT parsed = JWTParser.parse(token);
+            JWTClaimsSet claims = processor.process(parsed, null);
+            if (claims.getExpirationTime() == null) {
+                throw createRefusal("the claim exp is null");
+            }
             // The library allows a minute of clock skew, which only the start of the validity needs.
             if (claims.getExpirationTime().toInstant().isBefore(Instant.now())) {
                 throw createRefusal("Expired JWT");
             }
+            Instant issueTime = claims.getIssueTime() == null
+                    ? Instant.EPOCH
+                    : claims.getIssueTime().toInstant();
+            // Its groups would supersede every change until then.
+            if (issueTime.isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
+                throw createRefusal("the claim iat is in the future");
+            }
+            checkAuthorizedParty(parsed.getHeader().getType(), claims);
             if (userClaim.equals("email")
                     && String.valueOf(claims.getClaim("email_verified")).equals("false")) {
                 throw createRefusal("the email address is not verified");
@@ -90,7 +116,7 @@ public final class TokenVerifier {
             List<String> groups = claims.getClaim(groupsClaim) instanceof String group
                     ? List.of(group)
                     : requireNonNullElse(claims.getStringListClaim(groupsClaim), List.of());
-            return new ExternalIdentity(Strings.nullToEmpty(claims.getStringClaim(userClaim)), new HashSet<>(groups));
+            return new ExternalIdentity(Strings.nullToEmpty(claims.getStringClaim(userClaim)), new HashSet<>(groups), Math.max(0, issueTime.toEpochMilli()), Duration.ZERO);
         } catch (RateLimitReachedException _) {
             throw hasLastFetchFailed
                     ? SignOnProviders.createOutageError("OIDC provider")
@@ -99,6 +125,18 @@ public final class TokenVerifier {
             throw SignOnProviders.createOutageError("OIDC provider");
         } catch (ParseException | BadJOSEException | JOSEException exception) {
             throw createRefusal(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    /**
+     * An ID token has its client in both {@code azp} and {@code aud}, and is for that client alone. In an access token, {@code azp} is
+     * the program that has requested it for the audience, which may be any.
+     */
+    private void checkAuthorizedParty(@Nullable JOSEObjectType type, JWTClaimsSet claims) throws ParseException {
+        String party = claims.getStringClaim("azp");
+        boolean isAccessToken = type != null && Ascii.toLowerCase(type.getType()).endsWith(ACCESS_TOKEN_TYPE);
+        if (party != null && !party.equals(audience) && !isAccessToken && claims.getAudience().contains(party)) {
+            throw createRefusal("it is an ID token of the client \"%s\"".formatted(party));
         }
     }
 
