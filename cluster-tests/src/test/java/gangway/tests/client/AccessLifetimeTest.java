@@ -196,7 +196,12 @@ final class AccessLifetimeTest extends ClientTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"TABLE, '', finance, 403", "TABLE, PURGE, finance, 403", "VIEW, '', finance, 403", "TABLE, PURGE, sales, 200"})
+    @CsvSource({
+        "TABLE, '', finance, 403",
+        "TABLE, PURGE, finance, 403",
+        "VIEW, '', finance, 403",
+        "TABLE, PURGE, sales, 200"
+    })
     void checksTheLastOwnerOfADroppedRelation(String kind, String option, String lastOwner, int expectedStatus)
             throws Exception {
         client.execute(

@@ -1,13 +1,13 @@
 package gangway.tests.client;
 
-import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.Payload;
-import com.nimbusds.jose.JWSObject;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;

@@ -1,7 +1,5 @@
 package gangway.tests.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -33,6 +31,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Logs in with LDAP passwords and OIDC tokens, through JDBC, psql, HTTP and the console. */
 final class SignOnTest {
@@ -216,8 +216,10 @@ final class SignOnTest {
 
             // The newest token changes no group, but still supersedes the one before it.
             connect("eva", createTokenOfAge(100, "eva", "sellers")).close();
-            connect("eva", createTokenOfAge(150, "eva", "sellers", "fin-analysts")).close();
-            connect("eva", servers.createToken("eva", "sellers", "fin-analysts")).close();
+            connect("eva", createTokenOfAge(150, "eva", "sellers", "fin-analysts"))
+                    .close();
+            connect("eva", servers.createToken("eva", "sellers", "fin-analysts"))
+                    .close();
             eva.assertError("42501", "SET ROLE finance");
 
             String newToken = createTokenOfAge(50, "eva", "sellers", "newcomers");
@@ -274,7 +276,8 @@ final class SignOnTest {
 
     @Test
     void acceptsATokenAbove16KiB() throws Exception {
-        connect("gus", servers.createToken("gus", "sellers", "x".repeat(30_000))).close();
+        connect("gus", servers.createToken("gus", "sellers", "x".repeat(30_000)))
+                .close();
         assertRefused("28P01", "gus", "x".repeat(17_000));
     }
 

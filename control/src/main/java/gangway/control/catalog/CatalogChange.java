@@ -417,8 +417,11 @@ public sealed interface CatalogChange {
      * Sets the groups of an external user, unless the stored ones are newer than {@code groupsTimeMillis}. A user that does not exist is
      * created with {@code newUserId}.
      */
-    record RecordSignOn(String userName, long newUserId, List<String> groups, @SinceVersion(2) long groupsTimeMillis)
-            implements MembershipChange {}
+    record RecordSignOn(
+            String userName,
+            long newUserId,
+            List<String> groups,
+            @SinceVersion(2) long groupsTimeMillis) implements MembershipChange {}
 
     record DropTeam(String name) implements MembershipChange {}
 

@@ -35,24 +35,36 @@ public record UserAccess(
             new UserAccess(Kind.LOCAL, false, false, null, List.of(), List.of(), List.of(), 0);
 
     public UserAccess withKind(Kind newKind) {
-        return new UserAccess(newKind, isLoginDisabled, isReadOnly, validUntilMicros, roles, groups, groupRoles, groupsTimeMillis);
+        return new UserAccess(
+                newKind, isLoginDisabled, isReadOnly, validUntilMicros, roles, groups, groupRoles, groupsTimeMillis);
     }
 
     public UserAccess withLimits(
             boolean newIsLoginDisabled, boolean newIsReadOnly, @Nullable Long newValidUntilMicros) {
-        return new UserAccess(kind, newIsLoginDisabled, newIsReadOnly, newValidUntilMicros, roles, groups, groupRoles, groupsTimeMillis);
+        return new UserAccess(
+                kind,
+                newIsLoginDisabled,
+                newIsReadOnly,
+                newValidUntilMicros,
+                roles,
+                groups,
+                groupRoles,
+                groupsTimeMillis);
     }
 
     public UserAccess withRoles(List<String> newRoles) {
-        return new UserAccess(kind, isLoginDisabled, isReadOnly, validUntilMicros, newRoles, groups, groupRoles, groupsTimeMillis);
+        return new UserAccess(
+                kind, isLoginDisabled, isReadOnly, validUntilMicros, newRoles, groups, groupRoles, groupsTimeMillis);
     }
 
     public UserAccess withGroups(List<String> newGroups, List<String> newGroupRoles) {
-        return new UserAccess(kind, isLoginDisabled, isReadOnly, validUntilMicros, roles, newGroups, newGroupRoles, groupsTimeMillis);
+        return new UserAccess(
+                kind, isLoginDisabled, isReadOnly, validUntilMicros, roles, newGroups, newGroupRoles, groupsTimeMillis);
     }
 
     UserAccess withGroupsTime(long newTimeMillis) {
-        return new UserAccess(kind, isLoginDisabled, isReadOnly, validUntilMicros, roles, groups, groupRoles, newTimeMillis);
+        return new UserAccess(
+                kind, isLoginDisabled, isReadOnly, validUntilMicros, roles, groups, groupRoles, newTimeMillis);
     }
 
     public boolean isExpired(long wallTimeMillis) {

@@ -32,6 +32,9 @@ public final class LayoutRun {
     /** The team of the tickets that copy rows. */
     public static final String TEAM = "gangway_layout";
 
+    /** The reason of a change that removes a deleted hot key. Like an automatic one, it never forces the swap. */
+    public static final String VACUUM_REASON = "VACUUM";
+
     private static final long MIN_POLL_MILLIS = 2;
     private static final long MAX_POLL_MILLIS = 200;
     private static final long PROGRESS_INTERVAL_MILLIS = 1_000;
@@ -81,7 +84,7 @@ public final class LayoutRun {
     private final long changeId;
     private final int runNumber;
     private final String coordinator;
-    private final boolean isAutomatic;
+    private final boolean yieldsToWrites;
     private final PausePolicy policy;
     private final Map<Long, TableCopy> copiesByTableId = new TreeMap<>();
     private final List<Long> writeIds = new ArrayList<>();
@@ -110,9 +113,10 @@ public final class LayoutRun {
         LayoutChange change = requireNonNull(tables.getFirst().findActiveLayoutChange());
         changeId = change.id();
         runNumber = change.runNumber() + 1;
-        isAutomatic = change.request().isAutomatic();
+        yieldsToWrites =
+                change.request().isAutomatic() || change.request().reason().equals(VACUUM_REASON);
         this.coordinator = coordinator;
-        policy = new PausePolicy(isAutomatic);
+        policy = new PausePolicy(yieldsToWrites);
         for (Table table : tables) {
             copiesByTableId.put(table.getId(), new TableCopy(catalog, table, requireNonNull(table.layoutChange())));
         }
@@ -237,7 +241,7 @@ public final class LayoutRun {
             return Step.VERIFY;
         }
         if (policy.isExhausted(nowMillis)) {
-            if (isAutomatic) {
+            if (yieldsToWrites) {
                 throw new SqlException(
                         SqlState.OBJECT_IN_USE, "the layout change gave way to the writes to its tables");
             }

@@ -1,6 +1,7 @@
 package gangway.coordinator.activity;
 
 import com.google.common.base.Throwables;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -132,6 +133,16 @@ public final class SessionDirectory {
                 .toList();
     }
 
+    /**
+     * Returns the sessions of all teams whose transaction reads a version below {@code catalogVersion}; before cluster version 2, only
+     * those of this coordinator. Blocks, and throws if a coordinator with a lease does not answer.
+     */
+    List<SessionActivity> listSnapshotHolders(long catalogVersion) {
+        return sendRequest(
+                new SessionRequest.ListSnapshotHolders(catalogVersion),
+                peer -> ClusterVersion.isActive(2) || peer.identity().name().equals(coordinatorName));
+    }
+
     public void cancelWithKey(int processId, int secretKey) {
         sendToOwner(processId, new SessionRequest.CancelWithKey(processId, secretKey));
     }
@@ -165,6 +176,12 @@ public final class SessionDirectory {
         }
         return endpoint.request(NodeAddress.parse(peer.address()), request, Reply.class, PEER_TIMEOUT)
                 .exceptionally(failure -> {
+                    if (request instanceof SessionRequest.ListSnapshotHolders) {
+                        throw new SqlException(
+                                SqlState.CONNECTION_FAILURE,
+                                "coordinator \"%s\" does not answer".formatted(peer.name()),
+                                failure);
+                    }
                     if (Throwables.getRootCause(failure) instanceof SqlException refusal) {
                         throw refusal;
                     }
@@ -178,6 +195,12 @@ public final class SessionDirectory {
                 switch (request) {
                     case SessionRequest.ListSessions() ->
                         registrations.values().stream()
+                                .map(this::describeSession)
+                                .toList();
+                    case SessionRequest.ListSnapshotHolders(long catalogVersion) ->
+                        registrations.values().stream()
+                                .filter(holder ->
+                                        holder.session().getTransaction().hasSnapshotBefore(catalogVersion))
                                 .map(this::describeSession)
                                 .toList();
                     case SessionRequest.CancelWithKey(int processId, int secretKey) -> {

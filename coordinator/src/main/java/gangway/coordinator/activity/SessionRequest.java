@@ -1,5 +1,6 @@
 package gangway.coordinator.activity;
 
+import gangway.columnar.SinceVersion;
 import gangway.coordinator.security.Identity;
 import java.util.List;
 
@@ -13,6 +14,10 @@ public sealed interface SessionRequest {
 
     /** {@code pg_cancel_backend} or {@code pg_terminate_backend}. */
     record Signal(int processId, Identity sender, boolean isTermination) implements SessionRequest {}
+
+    /** Lists the sessions whose transaction reads a version below {@code catalogVersion}. */
+    @SinceVersion(2)
+    record ListSnapshotHolders(long catalogVersion) implements SessionRequest {}
 
     /** The sessions that were listed or signalled. */
     record Reply(List<SessionActivity> sessions) {}

@@ -16,6 +16,7 @@ import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.coordinator.activity.SnapshotHolders;
 import gangway.coordinator.audit.AuditEraser;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.CommandFuture;
@@ -256,6 +257,8 @@ public final class AdministrationStatements {
         session.getTransaction().requireWritable("ERASE");
         List<Long> selectedIds = listFinishedTicketIds(conditionSql);
         long rowCount = new AuditEraser(session, queries.getDirectory()).eraseStatements(conditionSql, selectedIds);
+        long erasedVersion =
+                session.getServices().getControlPlane().getCatalog().version();
         if (rowCount > 0) {
             session.sendNotice("erased %s statements in gangway.query_history".formatted(rowCount));
         }
@@ -273,6 +276,7 @@ public final class AdministrationStatements {
                 .getEraser()
                 .eraseTickets(
                         session.getServices().getControlPlane(), ticketIds, session.getCancellation()::throwIfCanceled);
+        new SnapshotHolders(session, queries.getDirectory()).awaitRelease(erasedVersion);
         return "ERASE TICKETS " + selectedIds.size();
     }
 

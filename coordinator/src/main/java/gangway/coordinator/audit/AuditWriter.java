@@ -2,7 +2,6 @@ package gangway.coordinator.audit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
@@ -32,12 +31,10 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ViewDefinition;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,21 +176,10 @@ public final class AuditWriter {
 
     private void storePage(ReadResult.AuditRecords page) {
         createMissingTables(services, directory);
-        Map<Long, AuditRecord.StatementRecord> statementsById = new LinkedHashMap<>();
-        Set<Long> replacedIds = new TreeSet<>();
-        for (AuditRecord.StatementRecord statement :
-                Iterables.filter(page.records(), AuditRecord.StatementRecord.class)) {
-            statementsById.put(statement.statementId(), statement);
-            if (statement.isReplacement()) {
-                replacedIds.add(statement.statementId());
-            }
-        }
+        List<AuditRecord.StatementRecord> statements =
+                ImmutableList.copyOf(Iterables.filter(page.records(), AuditRecord.StatementRecord.class));
         try (InternalSession session = openSession(services, directory)) {
-            if (!replacedIds.isEmpty()) {
-                var _ = session.runWrite("DELETE FROM gangway.stored_statements WHERE statement_id IN (%s)"
-                        .formatted(Joiner.on(", ").join(replacedIds)));
-            }
-            session.insertRows(AuditTables.STATEMENTS, List.copyOf(statementsById.values()));
+            session.insertRows(AuditTables.STATEMENTS, ReplacedRows.replaceRows(session, statements));
             session.insertRows(
                     AuditTables.LOGINS,
                     ImmutableList.copyOf(Iterables.filter(page.records(), AuditRecord.LoginRecord.class)));

@@ -22,6 +22,7 @@ public final class SnapshotPin implements AutoCloseable {
     private final long requestId;
     private volatile @Nullable SqlError endCause;
     private volatile @Nullable SnapshotAttributes attributes;
+    private volatile long catalogVersion = Long.MAX_VALUE;
 
     private volatile Supplier<Future<?>> timeoutScheduler = () -> CompletableFuture.completedFuture(null);
     private volatile Future<?> timeout = timeoutScheduler.get();
@@ -49,7 +50,13 @@ public final class SnapshotPin implements AutoCloseable {
         return attributes;
     }
 
+    /** Returns whether the pin still keeps a catalog version below {@code endVersion}. */
+    public boolean holdsVersionBefore(long endVersion) {
+        return endCause == null && catalogVersion < endVersion;
+    }
+
     void startTracking(Catalog pinnedCatalog) {
+        catalogVersion = pinnedCatalog.version();
         attributes = new SnapshotAttributes(pinnedCatalog);
     }
 

@@ -1,9 +1,11 @@
 package gangway.coordinator.ddl;
 
 import com.google.common.collect.Collections2;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.LayoutChange;
 import gangway.control.catalog.Table;
+import gangway.control.layout.LayoutRun;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.layout.KeyCensus;
 import gangway.coordinator.layout.LayoutChanges;
@@ -24,7 +26,7 @@ record HotKeyErasure(SessionState session, QueryRunner queries) {
         Table table = catalog.tables().get(tableId);
         if (table == null
                 || !(table.definition().distribution() instanceof Distribution.Hashed layout)
-                || (layout.getHotKeys().isEmpty() && listPlannedKeys(table).isEmpty())) {
+                || !hasKeys(table)) {
             return;
         }
         KeyCensus census = new KeyCensus(catalog, table.definition());
@@ -39,7 +41,22 @@ record HotKeyErasure(SessionState session, QueryRunner queries) {
             targetsByTableId.putIfAbsent(
                     tableId, layout.withSpread(table.definition().getValidSpread()));
         }
-        targetsByTableId.forEach((id, target) -> changeLayout(catalog.getTable(id), target));
+        targetsByTableId.forEach((id, target) -> {
+            Table changed = catalog.getTable(id);
+            if (session.getCatalogView().getAccess().isOwner(changed.definition())) {
+                changeLayout(changed, target);
+            } else {
+                session.sendWarning(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "the layout of table %s has a hash of a deleted key until its owner runs VACUUM"
+                                .formatted(changed.definition().name()));
+            }
+        });
+    }
+
+    static boolean hasKeys(Table table) {
+        return !table.definition().distribution().getHotKeys().isEmpty()
+                || !listPlannedKeys(table).isEmpty();
     }
 
     /** Returns the hashes of the keys that the target of the table's unfinished layout change describes. */
@@ -54,7 +71,7 @@ record HotKeyErasure(SessionState session, QueryRunner queries) {
     private void changeLayout(Table table, Distribution target) {
         LayoutChanges changes = new LayoutChanges(getControlPlane());
         changes.awaitManualChange(table.getId(), session.getCancellation());
-        changes.changeLayout(table, target, "VACUUM", session.getCancellation());
+        changes.changeLayout(table, target, LayoutRun.VACUUM_REASON, session.getCancellation());
     }
 
     private ControlPlane getControlPlane() {

@@ -14,6 +14,7 @@ import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.coordinator.activity.SnapshotHolders;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.DefaultPrivileges;
@@ -176,6 +177,9 @@ public final class SchemaStatements {
             DropPlanner.planRelationDrops(view.getCatalog(), names, statement.isCascade())
                     .forEach(transaction::addChange);
             purgedIds.forEach(tableId -> transaction.addChange(new CatalogChange.EraseHistory(tableId)));
+            if (!purgedIds.isEmpty()) {
+                new SnapshotHolders(session, queries.getDirectory()).reportHolders(Long.MAX_VALUE);
+            }
         }
         return "DROP " + statement.kind();
     }

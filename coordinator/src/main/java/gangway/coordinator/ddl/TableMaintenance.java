@@ -12,6 +12,7 @@ import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Epoch;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.TableHistory;
+import gangway.coordinator.activity.SnapshotHolders;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.compaction.RewriteWait;
 import gangway.coordinator.query.QueryRunner;
@@ -116,8 +117,7 @@ final class TableMaintenance {
         CatalogView view = session.getCatalogView();
         List<? extends Relation> relations = statement.tables().isEmpty()
                 ? view.getCatalog().tables().values().stream()
-                        .filter(table -> !table.writes().isEmpty()
-                                || view.getCatalog().history().getHistory(table).byteCount() > 0)
+                        .filter(table -> mayHoldValues(view.getCatalog(), table))
                         .map(Table::definition)
                         .filter(table ->
                                 !CatalogView.isTemporarySchema(table.name().schema())
@@ -136,6 +136,16 @@ final class TableMaintenance {
             }
         }
         return tables;
+    }
+
+    /** An empty table can still have values in its history, its statistics and its layout. */
+    private static boolean mayHoldValues(Catalog catalog, Table table) {
+        TableHistory history = catalog.history().getHistory(table);
+        return !table.writes().isEmpty()
+                || history.byteCount() > 0
+                || history.epochs().size() > 1
+                || !table.statistics().isEmpty()
+                || HotKeyErasure.hasKeys(table);
     }
 
     /** Returns the user's dropped tables that had the name of one of {@code tables} or, if the statement names none, all of them. */
@@ -173,6 +183,8 @@ final class TableMaintenance {
         if (!erasures.isEmpty()) {
             var _ = commitChanges(access, erasures);
         }
+        new SnapshotHolders(session, queries.getDirectory())
+                .reportHolders(controlPlane.getCatalog().version());
     }
 
     private Catalog commitChanges(AccessControl access, List<CatalogChange> changes) {

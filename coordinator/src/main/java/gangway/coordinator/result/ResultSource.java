@@ -1,10 +1,10 @@
 package gangway.coordinator.result;
 
-import gangway.coordinator.cluster.DroppedRelations;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.TableHistory;
+import gangway.coordinator.cluster.DroppedRelations;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.PastTable;

@@ -97,7 +97,9 @@ public final class ResultTransfer {
         }
         if (ticket.writtenRowCount() == null) {
             Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());
-            result.getSource().requireReadable(new AccessControl(reader, catalog, isLocalCluster), controlPlane.getDroppedRelations());
+            result.getSource()
+                    .requireReadable(
+                            new AccessControl(reader, catalog, isLocalCluster), controlPlane.getDroppedRelations());
         }
         return result;
     }

@@ -1,16 +1,12 @@
 package gangway.coordinator.security;
 
-import gangway.control.catalog.UserAccess;
-import gangway.columnar.ClusterVersion;
-import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
@@ -19,6 +15,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
+import gangway.control.catalog.UserAccess;
 import gangway.coordinator.audit.AuditReporter;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.signon.ExternalIdentity;
@@ -30,10 +27,13 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

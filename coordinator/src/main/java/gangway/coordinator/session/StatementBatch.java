@@ -1,10 +1,10 @@
 package gangway.coordinator.session;
 
-import gangway.coordinator.audit.RecordedText;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.Values;
+import gangway.coordinator.audit.RecordedText;
 import gangway.coordinator.audit.StatementRecorder;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.BatchRunner;
@@ -161,7 +161,8 @@ public final class StatementBatch implements AutoCloseable {
                         session.getCatalogView(), statement.requireQuery().prepared());
             }
             if (indexes.stream()
-                    .anyMatch(index -> !range.get(index).getStatement().sentSql().equals(statement.sentSql()))) {
+                    .anyMatch(
+                            index -> !range.get(index).getStatement().sentSql().equals(statement.sentSql()))) {
                 recorder.replaceText(RecordedText.describeShape(statement.sentSql()));
             }
             long rowCount = indexes.stream()

@@ -1,16 +1,11 @@
 package gangway.coordinator.signon;
 
-import javax.naming.ldap.Rdn;
-import javax.naming.NameNotFoundException;
-import javax.naming.InvalidNameException;
-import javax.naming.SizeLimitExceededException;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Maps;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -24,14 +19,18 @@ import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import javax.naming.Context;
+import javax.naming.InvalidNameException;
+import javax.naming.NameNotFoundException;
 import javax.naming.NamingEnumeration;
 import javax.naming.NamingException;
 import javax.naming.NamingSecurityException;
 import javax.naming.OperationNotSupportedException;
 import javax.naming.PartialResultException;
+import javax.naming.SizeLimitExceededException;
 import javax.naming.directory.Attribute;
 import javax.naming.directory.DirContext;
 import javax.naming.directory.InitialDirContext;
@@ -39,6 +38,7 @@ import javax.naming.directory.InvalidAttributeValueException;
 import javax.naming.directory.SearchControls;
 import javax.naming.directory.SearchResult;
 import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a user's entry, binds as it, and reads its groups. Thread-safe. */
@@ -182,7 +182,8 @@ public final class LdapDirectory {
 
     private Set<String> findGroups(DirContext context, String entryName, Set<String> mappedGroups)
             throws NamingException {
-        Map<String, LdapName> entriesByGroup = Maps.toMap(Sets.filter(mappedGroups, group -> !group.isEmpty()), this::resolveGroup);
+        Map<String, LdapName> entriesByGroup =
+                Maps.toMap(Sets.filter(mappedGroups, group -> !group.isEmpty()), this::resolveGroup);
         Set<GroupEntry> memberships = new HashSet<>();
         try {
             memberships.addAll(searchGroups(context, groupBase, entryName));

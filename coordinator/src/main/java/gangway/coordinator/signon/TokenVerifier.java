@@ -1,11 +1,8 @@
 package gangway.coordinator.signon;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Ascii;
-import com.nimbusds.jwt.JWTParser;
-import com.nimbusds.jwt.JWT;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
@@ -24,7 +21,9 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jose.util.ResourceRetriever;
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import gangway.columnar.SqlException;
@@ -38,6 +37,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies the signed tokens of one OpenID Connect issuer, with the keys that its discovery document names. Thread-safe. */
 public final class TokenVerifier {
@@ -76,8 +76,7 @@ public final class TokenVerifier {
         // No symmetric algorithm is accepted, because its secret would be the public key.
         processor.setJWSKeySelector(
                 new JWSVerificationKeySelector<>(Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC), keys));
-        processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(
+        processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(
                 JOSEObjectType.JWT,
                 new JOSEObjectType("application/jwt"),
                 new JOSEObjectType(ACCESS_TOKEN_TYPE),
@@ -116,7 +115,11 @@ public final class TokenVerifier {
             List<String> groups = claims.getClaim(groupsClaim) instanceof String group
                     ? List.of(group)
                     : requireNonNullElse(claims.getStringListClaim(groupsClaim), List.of());
-            return new ExternalIdentity(Strings.nullToEmpty(claims.getStringClaim(userClaim)), new HashSet<>(groups), Math.max(0, issueTime.toEpochMilli()), Duration.ZERO);
+            return new ExternalIdentity(
+                    Strings.nullToEmpty(claims.getStringClaim(userClaim)),
+                    new HashSet<>(groups),
+                    Math.max(0, issueTime.toEpochMilli()),
+                    Duration.ZERO);
         } catch (RateLimitReachedException _) {
             throw hasLastFetchFailed
                     ? SignOnProviders.createOutageError("OIDC provider")
@@ -134,8 +137,12 @@ public final class TokenVerifier {
      */
     private void checkAuthorizedParty(@Nullable JOSEObjectType type, JWTClaimsSet claims) throws ParseException {
         String party = claims.getStringClaim("azp");
-        boolean isAccessToken = type != null && Ascii.toLowerCase(type.getType()).endsWith(ACCESS_TOKEN_TYPE);
-        if (party != null && !party.equals(audience) && !isAccessToken && claims.getAudience().contains(party)) {
+        boolean isAccessToken =
+                type != null && Ascii.toLowerCase(type.getType()).endsWith(ACCESS_TOKEN_TYPE);
+        if (party != null
+                && !party.equals(audience)
+                && !isAccessToken
+                && claims.getAudience().contains(party)) {
             throw createRefusal("it is an ID token of the client \"%s\"".formatted(party));
         }
     }

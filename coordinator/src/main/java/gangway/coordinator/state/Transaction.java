@@ -200,6 +200,11 @@ public final class Transaction {
         return catalogs.hasSnapshot();
     }
 
+    /** Thread-safe. */
+    public boolean hasSnapshotBefore(long catalogVersion) {
+        return catalogs.hasSnapshotBefore(catalogVersion);
+    }
+
     /** Pins the latest version, which the catalog replica then includes. The caller releases the result. */
     public TableSnapshot takeTableSnapshot(long tableId, String teamName) {
         TransactionSnapshot snapshot = catalogs.pinLatestVersion(teamName);

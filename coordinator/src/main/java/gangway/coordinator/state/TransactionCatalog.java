@@ -126,6 +126,12 @@ final class TransactionCatalog {
         return current == null ? null : current.pin().findAttributes();
     }
 
+    /** Thread-safe. */
+    boolean hasSnapshotBefore(long catalogVersion) {
+        TransactionSnapshot current = snapshot;
+        return current != null && current.pin().holdsVersionBefore(catalogVersion);
+    }
+
     void takeSnapshot(String teamName) {
         snapshot = pinLatestVersion(teamName);
         invalidateCache();

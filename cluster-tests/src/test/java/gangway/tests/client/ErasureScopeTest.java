@@ -1,0 +1,149 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** An erasure reaches all that it selects or names what remains, and changes nothing else. */
+final class ErasureScopeTest {
+    private static final String SKEWED_ROWS_SQL =
+            "SELECT CASE WHEN n % 4 = 0 THEN n ELSE 1 END AS account, n AS id FROM generate_series(1, 400000) n";
+
+    private static TestCluster cluster;
+    private static SqlClient admin;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.startWithEnvironment(
+                TestCluster.WITH_QUERY_HISTORY, "--managers", 1, "--coordinators", 2, "--workers", 2);
+        admin = connect(0, "admin");
+        admin.execute("GRANT CREATE ON SCHEMA public TO public");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    private static SqlClient connect(int coordinatorIndex, String user) throws SQLException {
+        return new SqlClient(cluster.openConnection(coordinatorIndex, user));
+    }
+
+    @Test
+    void namesAnOlderTransactionThatStillReadsTheValue() throws SQLException {
+        admin.execute("CREATE TABLE people AS SELECT 'mia' AS name");
+        try (SqlClient reader = connect(1, "reports");
+                Statement statement = admin.connection().createStatement()) {
+            reader.execute(
+                    "CREATE TABLE rates AS SELECT 1 AS rate", "BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE rates");
+            String holder =
+                    "process " + reader.queryRows("SELECT pg_backend_pid()").getFirst();
+            admin.execute("DELETE FROM people");
+
+            for (String sql : new String[] {"VACUUM people", "DROP TABLE people PURGE"}) {
+                statement.execute(sql);
+                assertThat((Throwable) statement.getWarnings()).as(sql).hasMessageContaining(holder);
+            }
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> admin.execute("ERASE TICKETS WHERE team = 'admin'"))
+                    .withMessageContaining(holder);
+
+            reader.execute("COMMIT");
+            admin.execute("ERASE TICKETS WHERE team = 'admin'");
+            statement.execute("VACUUM rates");
+            assertThat((Throwable) statement.getWarnings()).isNull();
+        }
+    }
+
+    @Test
+    void lateReportOfACoordinatorNeitherErasesNorRestoresAText() throws Exception {
+        String readSql = "SELECT id, pg_sleep(600) FROM charges";
+        String historySql =
+                "SELECT team, sql FROM gangway.query_history WHERE team IN ('kept', 'erased') AND state <> 'succeeded' ORDER BY 1";
+        try (SqlClient kept = connect(1, "kept");
+                SqlClient erased = connect(1, "erased")) {
+            kept.execute("CREATE TABLE charges AS SELECT 1 AS id");
+            String processId = kept.queryRows("SELECT pg_backend_pid()").getFirst();
+            erased.execute("BEGIN", "CREATE VIEW secret AS SELECT 'mia' AS name");
+            CompletableFuture<String> read = kept.startStatement(readSql);
+            admin.waitForRows("SELECT sql FROM gangway.tickets WHERE team = 'kept' AND state = 'running'", readSql);
+            cluster.pauseNode("coordinator-1");
+            try {
+                admin.waitForRows(historySql, "erased|CREATE VIEW secret AS SELECT 'mia' AS name", "kept|" + readSql);
+                admin.execute("ERASE TICKETS WHERE team = 'erased'");
+            } finally {
+                cluster.resumeNode("coordinator-1");
+            }
+
+            TestCluster.waitUntilAsserted(() -> {
+                admin.execute("SELECT pg_cancel_backend(%s)".formatted(processId));
+                assertThat(read).isDone();
+            });
+            erased.execute("ROLLBACK");
+            // This statement is reported after the other two.
+            kept.execute("SELECT id AS marker FROM charges");
+            admin.waitForRows(
+                    "SELECT count(*) FROM gangway.query_history WHERE team = 'kept' AND sql LIKE '%marker%'", "1");
+        }
+        admin.assertRows(historySql, "erased|<erased>", "kept|" + readSql);
+    }
+
+    @Test
+    void vacuumWithoutNamesRemovesTheHotKeyOfAnEmptiedTable() throws SQLException {
+        String keysSql = "SELECT key FROM gangway.hot_keys WHERE table_name = 'events'";
+        try (SqlClient owner = connect(0, "web")) {
+            owner.execute("CREATE TABLE events WITH (history_retention = '0', shards = 5) DISTRIBUTED BY (account) AS "
+                    + SKEWED_ROWS_SQL);
+            owner.waitForRows(keysSql, "1");
+            owner.execute("TRUNCATE events");
+            owner.waitForRows("SELECT history_bytes FROM gangway.table_history WHERE table_name = 'events'", "0");
+
+            owner.execute("VACUUM");
+
+            owner.assertRows(keysSql);
+        }
+    }
+
+    @Test
+    void vacuumOfAHotKeyFailsNoTransactionAndChangesNoTableOfAnotherTeam() throws Exception {
+        String changesSql =
+                "SELECT table_name, state FROM gangway.layout_changes WHERE table_name IN ('orders', 'invoices')";
+        try (SqlClient sales = connect(0, "sales");
+                SqlClient writer = connect(0, "sales");
+                SqlClient billing = connect(0, "billing")) {
+            billing.execute(
+                    "CREATE TABLE invoices WITH (shards = 8) DISTRIBUTED BY (account) AS SELECT n AS account, n AS id FROM generate_series(1, 200000) n");
+            sales.execute(
+                    "CREATE TABLE orders WITH (shards = 8) DISTRIBUTED BY (account) AS " + SKEWED_ROWS_SQL,
+                    "GRANT SELECT ON orders TO billing");
+            TestCluster.waitUntilAsserted(() -> {
+                billing.execute("SELECT count(*) FROM orders JOIN invoices USING (account, id) WHERE random() < 2");
+                admin.assertRows(changesSql + " ORDER BY 1", "invoices|succeeded", "orders|succeeded");
+            });
+            billing.execute("BEGIN", "UPDATE invoices SET id = -4 WHERE account = 4");
+            writer.execute("BEGIN", "UPDATE orders SET id = -4 WHERE account = 4");
+            sales.execute("DELETE FROM orders WHERE account = 1");
+
+            CompletableFuture<String> vacuum = sales.startStatement("VACUUM orders");
+            admin.waitForRows(
+                    "SELECT count(*) > 0 FROM gangway.layout_changes WHERE reason = 'VACUUM' AND table_name IN ('orders', 'invoices')",
+                    "t");
+            // A change by ALTER TABLE waits 3 s for open transactions.
+            admin.execute("SELECT pg_sleep(8)");
+            writer.execute("COMMIT");
+
+            assertThat(vacuum.get()).isEqualTo("00000");
+            billing.execute("COMMIT");
+            admin.assertRows(changesSql + " AND reason = 'VACUUM'", "orders|succeeded");
+            admin.assertRows("SELECT key FROM gangway.hot_keys WHERE table_name = 'orders'");
+        }
+    }
+}
