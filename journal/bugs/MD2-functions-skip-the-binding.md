@@ -24,6 +24,9 @@ The search for dependency cycles now passes through materialized views, since no
 Release 0.6.0 did not record what its functions meant. As for old views, a `RETURN` body with an ambiguous time literal gets 55000. So does a `TABLE` function whose
 listed columns have moved or would be rounded. The calls of an old `RETURN` body are bound just before one of their names gets another overload.
 
+One case of MD2 stays open: an old function whose table lost its last column and gained another looks like `TABLE (...)` with a deliberately different name.
+`StoredSqlIdentityTest.functionOfClusterVersion1DoesNotReturnTheSuccessorOfALastColumn` is expected to fail. Recreating the function repairs it.
+
 ## Options that failed
 
 Preferring the older overload at each call: ids do not order creations across coordinators or restores. A condition above a set-returning body only made the verifier refuse

@@ -14,12 +14,14 @@ import java.sql.SQLException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One team's stored SQL gets nothing from the user whose statement runs it, and no other team can change what it calls. */
 final class StoredSqlIdentityTest extends ClientTestBase {
@@ -186,20 +188,39 @@ final class StoredSqlIdentityTest extends ClientTestBase {
     @Test
     void laterOverloadDoesNotChangeAReturnBodyOfClusterVersion1() throws SQLException {
         analyst.execute("CREATE FUNCTION shared.get_limit(amount numeric) RETURNS int RETURN 5");
+        importOldFunction("get_old_limit", "SELECT get_limit(1)", FunctionHeader.Result.VALUE, "get_old_limit");
+
+        seller.execute(
+                "CREATE FUNCTION shared.other_limit(integer) RETURNS int RETURN 1000",
+                "ALTER FUNCTION shared.other_limit RENAME TO get_limit");
+
+        analyst.assertRows("SELECT shared.get_old_limit()", "5");
+    }
+
+    @Test
+    @ExpectedToFail("MD2")
+    void functionOfClusterVersion1DoesNotReturnTheSuccessorOfALastColumn() throws SQLException {
+        analyst.execute("CREATE TABLE shared.invoices AS SELECT 1 AS id, 19 AS tax");
+        importOldFunction("list_invoices", "SELECT * FROM invoices", FunctionHeader.Result.TABLE, "id", "tax");
+
+        analyst.execute(
+                "ALTER TABLE shared.invoices DROP tax", "ALTER TABLE shared.invoices ADD gross int DEFAULT 119");
+
+        assertThat(analyst.startStatement("SELECT tax FROM shared.list_invoices()")
+                        .join())
+                .isIn("42703", "55000");
+    }
+
+    /** Stores a function of schema {@code shared} with integer columns, as cluster version 1 does. */
+    private void importOldFunction(String name, String sql, FunctionHeader.Result result, String... columnNames)
+            throws SQLException {
+        List<ColumnDefinition> columns = IntStream.range(0, columnNames.length)
+                .mapToObj(index -> new ColumnDefinition(index, columnNames[index], DataType.INTEGER, true))
+                .toList();
         ViewDefinition function = new ViewDefinition(
-                        1,
-                        new QualifiedName("shared", "get_old_limit()"),
-                        List.of(new ColumnDefinition(0, "get_old_limit", DataType.INTEGER, true)),
-                        "SELECT get_limit(1)",
-                        List.of("shared"),
-                        List.of())
-                .withFunction(new FunctionHeader(
-                        List.of(),
-                        FunctionHeader.Result.VALUE,
-                        false,
-                        false,
-                        FunctionHeader.Volatility.VOLATILE,
-                        null));
+                        1, new QualifiedName("shared", name + "()"), columns, sql, List.of("shared"), List.of())
+                .withFunction(
+                        new FunctionHeader(List.of(), result, false, false, FunctionHeader.Volatility.VOLATILE, null));
         BackupManifest manifest = new BackupManifest(
                 Map.of(),
                 List.of(),
@@ -211,12 +232,6 @@ final class StoredSqlIdentityTest extends ClientTestBase {
                 null);
         client.execute("SELECT gangway_import_manifest('%s')"
                 .formatted(Base64.getEncoder().encodeToString(manifest.toBytes())));
-
-        seller.execute(
-                "CREATE FUNCTION shared.other_limit(integer) RETURNS int RETURN 1000",
-                "ALTER FUNCTION shared.other_limit RENAME TO get_limit");
-
-        analyst.assertRows("SELECT shared.get_old_limit()", "5");
     }
 
     @Test

@@ -142,10 +142,12 @@ final class CallAnalyzer {
         if (RELATION_SIZE_FUNCTIONS.contains(name)
                 && call.arguments().size() == 1
                 && call.arguments().getFirst() instanceof Literal literal) {
-            return FunctionRegistry.resolveFunction(
+            return expressions.applyPathSetting(
                     name,
-                    List.of(expressions.analyzeExpression(
-                            new RegclassLiterals(context, scope).qualifyLiteral(literal))));
+                    FunctionRegistry.resolveFunction(
+                            name,
+                            List.of(expressions.analyzeExpression(
+                                    new RegclassLiterals(context, scope).qualifyLiteral(literal)))));
         }
         if (!name.equals("make_interval") && call.arguments().stream().anyMatch(NamedArgument.class::isInstance)) {
             FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);
@@ -155,12 +157,7 @@ final class CallAnalyzer {
         }
         List<Expression> arguments = name.equals("make_interval")
                 ? analyzeIntervalFields(call.arguments())
-                : analyzeScalarArguments(
-                        name,
-                        context.pathSetting == null
-                                ? call.arguments()
-                                : PathFunctions.qualifyArguments(
-                                        name, call.arguments(), new RegclassLiterals(context, scope)));
+                : analyzeScalarArguments(name, call.arguments());
         return switch (name) {
             case "coalesce" -> {
                 checkArgumentCount(name, !arguments.isEmpty());
@@ -198,11 +195,7 @@ final class CallAnalyzer {
                         builtIn,
                         /* isInCalledFunction= */ context.viewDepth == 0 && !context.functionStack.isEmpty());
             }
-            return assignId(
-                    context.pathSetting != null && resolved instanceof Call builtIn
-                            ? PathFunctions.replaceCall(name, builtIn, context.pathSetting)
-                            : resolved,
-                    call);
+            return assignId(expressions.applyPathSetting(name, resolved), call);
         } catch (SqlException exception) {
             if (exception.getState() == SqlState.UNDEFINED_FUNCTION) {
                 FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);

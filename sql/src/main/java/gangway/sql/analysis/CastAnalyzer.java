@@ -42,7 +42,9 @@ final class CastAnalyzer {
         if (isIdentifierCast(cast)) {
             Expression operand = expressions.analyzeExpression(cast.operand());
             return operand.type().getRepresentation() == TypeKind.Representation.TEXT
-                    ? FunctionRegistry.resolveFunction(cast.type().name() + "in", List.of(operand))
+                    ? expressions.applyPathSetting(
+                            cast.type().name() + "in",
+                            FunctionRegistry.resolveFunction(cast.type().name() + "in", List.of(operand)))
                     : TypeCoercion.coerce(operand, DataType.of(TypeKind.OID), CoercionContext.EXPLICIT);
         }
         DataType type = TypeNames.resolveType(cast.type());

@@ -94,6 +94,11 @@ final class ExpressionAnalyzer {
         return results;
     }
 
+    /** Returns {@code call}, a call of the built-in function {@code name}, under the search path of the enclosing SQL function. */
+    Expression applyPathSetting(String name, Expression call) {
+        return PathFunctions.replaceCall(name, call, context.pathSetting);
+    }
+
     /** Analyzes the boolean argument of {@code construct}, which is TRUE if it is absent. */
     Expression analyzeCondition(String construct, @Nullable SqlExpression condition) {
         return condition == null

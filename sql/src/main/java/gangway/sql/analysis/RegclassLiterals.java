@@ -2,7 +2,6 @@ package gangway.sql.analysis;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.text.SqlQuoting;
@@ -49,10 +48,10 @@ final class RegclassLiterals {
             return literal;
         }
         if (view == null && !context.references.isRecording()) {
-            if (!context.functionStack.isEmpty()) {
-                return applyPathSetting(literal);
+            // The string body of a function resolves its names at each call.
+            if (context.functionStack.isEmpty()) {
+                requireSchemaInDefault(name);
             }
-            requireSchemaInDefault(name);
             return literal;
         }
         QualifiedName qualifiedName = view == null ? resolveNewName(name, literal) : resolveStoredName(view, name);
@@ -64,22 +63,6 @@ final class RegclassLiterals {
             context.references.recordRegclassLiteral(
                     new ReferenceRecorder.RegclassLiteral(view, literal.position(), relation));
         }
-        return new Literal(literal.kind(), formatName(qualifiedName), literal.position());
-    }
-
-    /** Qualifies a name that would be looked up in the session's path, if a function's {@code SET search_path} replaces that. */
-    Literal applyPathSetting(Literal literal) {
-        List<String> path = context.pathSetting;
-        ObjectName name = parseName(literal);
-        if (path == null || name == null || name.getQualifier() != null) {
-            return literal;
-        }
-        Relation relation =
-                new TableAnalyzer(context, Scope.createRoot(path, true)).findRelation(name, writtenName -> writtenName);
-        // The name of a sequence is not that of a relation.
-        QualifiedName qualifiedName = relation != null
-                ? relation.name()
-                : new QualifiedName(Iterables.getFirst(path, TableAnalyzer.SYSTEM_SCHEMA), name.getName());
         return new Literal(literal.kind(), formatName(qualifiedName), literal.position());
     }
 
