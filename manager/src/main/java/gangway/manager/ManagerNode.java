@@ -100,8 +100,11 @@ public final class ManagerNode implements AutoCloseable {
         endpoint.onMessage(ManagerList.class, this::handleNodeList);
         endpoint.onBlockingRequest(ErasureProgress.Request.class, (_, _) -> readErasureProgress());
         endpoint.onConnectionLost(peer -> handleEvent(replica -> {
-            replica.raft().onConnectionLost(peer.toString());
-            replica.controller().onConnectionLost(peer);
+            // After a partition, a node's new connection may precede the reset of its old one.
+            if (!endpoint.isConnected(peer)) {
+                replica.raft().onConnectionLost(peer.toString());
+                replica.controller().onConnectionLost(peer);
+            }
             membership.onConnectionLost(peer);
         }));
     }

@@ -189,6 +189,16 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.pingConnections(isAffected);
     }
 
+    /** See {@link Transport#isConnected}. */
+    public boolean isConnected(NodeAddress peer) {
+        return transport.isConnected(peer);
+    }
+
+    /** See {@link Transport#abortHandshake}. */
+    public void abortHandshake(NodeAddress peer) {
+        transport.abortHandshake(peer);
+    }
+
     /** See {@link Transport#isSilentSince}. */
     public boolean isSilentSince(NodeAddress peer, long startNanos) {
         return transport.isSilentSince(peer, startNanos);

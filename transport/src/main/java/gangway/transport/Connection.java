@@ -1,5 +1,6 @@
 package gangway.transport;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.EOFException;
@@ -48,6 +49,7 @@ final class Connection implements FrameDecoder.Sink {
     private volatile @Nullable ByteChannel stream;
     private volatile @Nullable NodeAddress peer;
     private volatile @Nullable Handshake peerHandshake;
+    private volatile @Nullable Thread establishingThread;
     private volatile boolean isAwaitingInput = true;
     private volatile boolean hasStartedTlsHandshake;
     private volatile boolean isClosed;
@@ -60,6 +62,24 @@ final class Connection implements FrameDecoder.Sink {
         this.loop = loop;
         this.peer = peer;
         outbound.addFrame(handshake);
+    }
+
+    void setEstablishingThread(Thread thread) {
+        establishingThread = thread;
+    }
+
+    /** Closes this connection unless the peer has identified itself. */
+    void abortHandshake() {
+        if (peerHandshake != null) {
+            return;
+        }
+        loop.submitTask(() -> {
+            if (peerHandshake == null) {
+                closeNow(new IOException("the peer is marked dead"));
+                // An interrupt closes the socket and ends the blocking call.
+                Optional.ofNullable(establishingThread).ifPresent(Thread::interrupt);
+            }
+        });
     }
 
     void markTlsHandshakeStarted() {
@@ -181,14 +201,17 @@ final class Connection implements FrameDecoder.Sink {
             return;
         }
         Handshake handshake = transport.decodeHandshake(payload);
-        peerHandshake = handshake;
         KeepAlive.AFTER_HANDSHAKE.configureSocket(
                 (SocketChannel) requireNonNull(key).channel());
-        if (peer == null) {
+        boolean isInbound = peer == null;
+        if (isInbound) {
             peer = handshake.address();
+        }
+        peerHandshake = handshake;
+        peerReadNanos = transport.addEstablishedConnection(requireNonNull(peer));
+        if (isInbound) {
             transport.registerInbound(handshake, this);
         }
-        peerReadNanos = transport.getReadNanos(requireNonNull(peer));
     }
 
     @Override
@@ -236,7 +259,7 @@ final class Connection implements FrameDecoder.Sink {
         logClosure(cause);
         NodeAddress knownPeer = peer;
         if (knownPeer != null) {
-            transport.removeConnection(knownPeer, this);
+            transport.removeConnection(knownPeer, this, peerHandshake != null);
         }
         outbound.close();
     }

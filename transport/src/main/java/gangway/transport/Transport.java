@@ -1,5 +1,7 @@
 package gangway.transport;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -54,6 +56,9 @@ public final class Transport implements AutoCloseable {
 
     /** When bytes last arrived from each peer, on any connection. */
     private final ConcurrentMap<NodeAddress, AtomicLong> readNanosByPeer = new ConcurrentHashMap<>();
+
+    /** One element for each open connection whose peer has identified itself. */
+    private final Multiset<NodeAddress> establishedPeers = ConcurrentHashMultiset.create();
 
     /** Binds the listening socket. Inbound connections wait until {@link #startAccepting}. */
     public Transport(TransportConfig config, FrameListener listener) throws IOException {
@@ -151,7 +156,22 @@ public final class Transport implements AutoCloseable {
         return !isInTlsHandshake(peer) && (readNanos == null || readNanos.get() - startNanos < 0);
     }
 
-    AtomicLong getReadNanos(NodeAddress peer) {
+    /** Returns whether a connection with {@code peer} is open. After the loss of another one, that shows that its process still runs. */
+    public boolean isConnected(NodeAddress peer) {
+        return establishedPeers.contains(peer);
+    }
+
+    /** Closes the connection to {@code peer} if it still waits for the connect or a handshake. */
+    public void abortHandshake(NodeAddress peer) {
+        Connection connection = connections.get(peer);
+        if (connection != null) {
+            connection.abortHandshake();
+        }
+    }
+
+    /** Counts a connection whose handshake has ended, and returns the time at which bytes last arrived from {@code peer}. */
+    AtomicLong addEstablishedConnection(NodeAddress peer) {
+        establishedPeers.add(peer);
         return readNanosByPeer.computeIfAbsent(peer, _ -> new AtomicLong(System.nanoTime()));
     }
 
@@ -167,7 +187,7 @@ public final class Transport implements AutoCloseable {
 
     /** Connects to {@code peer} unless it is null, and performs the TLS handshake, on a new virtual thread. */
     private void establishConnection(Connection connection, SocketChannel socket, @Nullable NodeAddress peer) {
-        Thread.startVirtualThread(() -> {
+        connection.setEstablishingThread(Thread.startVirtualThread(() -> {
             // An interrupt closes the socket and ends the blocking call.
             Runnable interruption = Thread.currentThread()::interrupt;
             Future<?> timeout = TIMEOUT_EXECUTOR.schedule(
@@ -194,7 +214,7 @@ public final class Transport implements AutoCloseable {
             } finally {
                 timeout.cancel(false);
             }
-        });
+        }));
     }
 
     private Connection createConnection(@Nullable NodeAddress peer) {
@@ -245,7 +265,10 @@ public final class Transport implements AutoCloseable {
         listener.onFrame(sender, payload, replySender);
     }
 
-    void removeConnection(NodeAddress peer, Connection connection) {
+    void removeConnection(NodeAddress peer, Connection connection, boolean wasEstablished) {
+        if (wasEstablished) {
+            establishedPeers.remove(peer);
+        }
         connections.remove(peer, connection);
         if (serverChannel.isOpen()) {
             listener.onConnectionLost(peer);

@@ -269,6 +269,53 @@ final class TransportTest {
     }
 
     @Test
+    void abortEndsATlsHandshakeButNoEstablishedConnection() throws Exception {
+        try (Node sender = new Node(0, LONG_TIMEOUT, SSLContext.getDefault());
+                ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress peer = new NodeAddress("127.0.0.1", server.getLocalPort());
+            sender.transport.sendFrame(peer, SMALL_FRAME);
+            try (Socket socket = server.accept()) {
+                assertThat(socket.getInputStream().read()).isNotNegative();
+
+                sender.transport.abortHandshake(peer);
+
+                assertThat(sender.lostPeers.take()).isEqualTo(peer);
+                assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+            }
+        }
+        try (Node sender = new Node(0, LONG_TIMEOUT);
+                Node receiver = new Node(0, LONG_TIMEOUT)) {
+            sender.transport.sendFrame(receiver.address, SMALL_FRAME);
+            receiver.payloads.take();
+
+            receiver.transport.abortHandshake(sender.address);
+
+            receiver.transport.sendFrame(sender.address, SMALL_FRAME);
+            sender.payloads.take();
+            assertThat(receiver.lostPeers).isEmpty();
+        }
+    }
+
+    @Test
+    void peerStaysConnectedUntilItsLastConnectionCloses() throws Exception {
+        Handshake handshake = new Handshake(new NodeAddress("127.0.0.1", 1), 1, 0, 1, 1);
+        try (Node node = new Node(0, LONG_TIMEOUT);
+                SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()));
+                SocketChannel newSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
+            for (SocketChannel socket : List.of(oldSocket, newSocket)) {
+                socket.write(handshake.toFrame().listParts().getFirst());
+                socket.write(SMALL_FRAME.listParts().getFirst());
+                node.payloads.take();
+            }
+
+            oldSocket.close();
+            assertThat(node.transport.isConnected(node.lostPeers.take())).isTrue();
+            newSocket.close();
+            assertThat(node.transport.isConnected(node.lostPeers.take())).isFalse();
+        }
+    }
+
+    @Test
     void lengthensKeepAliveDelayAfterHandshake() throws Exception {
         try (Node node = new Node(0, LONG_TIMEOUT);
                 SocketChannel socket = SocketChannel.open(toSocketAddress(node.address.port()))) {

@@ -1,5 +1,6 @@
 package gangway.control.manager;
 
+import gangway.control.protocol.WorkerSet;
 import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -184,7 +185,8 @@ final class WorkerMonitor {
                         state.getClusterVersion(),
                         listNewWorkerAddresses(Math.max(
                                 worker.registrationIndex(), heartbeat.position().stateIndex())),
-                        trafficRates.getMedianBytesPerSecond()));
+                        trafficRates.getMedianBytesPerSecond(),
+ findDeadWorkers()));
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);
@@ -204,6 +206,16 @@ final class WorkerMonitor {
                     () -> new WorkerMessage.ManifestReply(
                             heartbeat.identity().bootId(), builder.buildManifest(timeMillis))));
         }
+    }
+
+    private @Nullable WorkerSet findDeadWorkers() {
+        BitSet workerIndexes = new BitSet();
+        for (Worker worker : context.state.getCatalog().workers()) {
+            if (!worker.isAlive() && worker.membership() != Worker.Membership.DROPPED) {
+                workerIndexes.set(worker.index());
+            }
+        }
+        return workerIndexes.isEmpty() || context.state.getClusterVersion() < 2 ? null : WorkerSet.copyOf(workerIndexes);
     }
 
     private List<String> listNewWorkerAddresses(long knownStateIndex) {

@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.columnar.SinceVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public sealed interface WorkerMessage {
      * @param oldestOpenWriteId among the writes that began after the registration, or {@code Long.MAX_VALUE}
      * @param newWorkerAddresses the workers that have registered after the recipient, and after the position of its heartbeat
      * @param usualBytesPerSecond the median of the workers' {@link ManagerMessage.Heartbeat#peakBytesPerSecond}
+     * @param deadWorkers null if there are none
      */
     record HeartbeatReply(
             long bootId,
@@ -23,7 +25,8 @@ public sealed interface WorkerMessage {
             long oldestOpenWriteId,
             int clusterVersion,
             List<String> newWorkerAddresses,
-            long usualBytesPerSecond)
+            long usualBytesPerSecond,
+            @SinceVersion(2) @Nullable WorkerSet deadWorkers)
             implements WorkerMessage {}
 
     /** The reply to a {@link ManifestRequest}. There is none while the worker has nothing to do. */

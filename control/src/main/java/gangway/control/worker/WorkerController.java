@@ -253,6 +253,9 @@ public final class WorkerController {
         } else if (!reply.newWorkerAddresses().isEmpty()) {
             effects.add(new WorkerEffect.CheckPeerConnections(reply.newWorkerAddresses()));
         }
+        if (reply.deadWorkers() != null) {
+            effects.add(new WorkerEffect.AbortHandshakes(reply.deadWorkers()));
+        }
         if (reply.registrationIndex() > ledger.getRegistrationIndex()) {
             clusterId = reply.clusterId();
             effects.add(new WorkerEffect.Registered(reply.workerIndex(), clusterId));

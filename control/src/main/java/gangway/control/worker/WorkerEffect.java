@@ -1,5 +1,6 @@
 package gangway.control.worker;
 
+import gangway.control.protocol.WorkerSet;
 import gangway.columnar.SqlError;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
@@ -48,4 +49,7 @@ public sealed interface WorkerEffect {
      * onStorageReconciled}. No further one is emitted until then.
      */
     record ReconcileStorage(StorageManifest manifest) implements WorkerEffect {}
+
+    /** Ends the attempts to connect to these workers. A handshake has a long timeout, because a live worker may be busy. */
+    record AbortHandshakes(WorkerSet deadWorkers) implements WorkerEffect {}
 }

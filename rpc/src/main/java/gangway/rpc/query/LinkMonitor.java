@@ -108,6 +108,13 @@ public final class LinkMonitor {
         return WorkerSet.copyOf(workerIndexes);
     }
 
+    /** Fails the requests and streams that wait for a connection to one of {@code workers}, if its link was ever watched. */
+    public synchronized void abortHandshakes(WorkerSet workers) {
+        workers.toBitSet().stream()
+                .filter(addressesByWorker::containsKey)
+                .forEach(workerIndex -> endpoint.abortHandshake(getAddress(workerIndex)));
+    }
+
     public synchronized Set<Integer> findSlowLinks() {
         return tracker.findSlowLinks();
     }

@@ -56,6 +56,11 @@ public final class InboundStream {
         }
     }
 
+    /** Returns whether {@code data} only repeats the end marker that has arrived. */
+    public synchronized boolean isRepeatedEnd(StreamData data) {
+        return !isOpen && data.pages().isEmpty() && new EndMarker(pageCount, rowCount).equals(data.endMarker());
+    }
+
     /** Returns credit in units of half a window, so that a short stream needs no credit message. */
     public void returnCredit(long byteCount) {
         long creditBytes;

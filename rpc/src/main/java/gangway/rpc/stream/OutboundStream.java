@@ -44,6 +44,7 @@ public final class OutboundStream {
     private long creditBytes;
     private boolean isScheduled;
     private boolean isFinished;
+    private boolean hasSentEndMarker;
     private volatile boolean isOpen = true;
 
     public OutboundStream(StreamId id, long windowBytes, SharedResource.Account memory, StreamLink link) {
@@ -97,6 +98,15 @@ public final class OutboundStream {
     public void awaitScheduledMessage(Waiter waiter) {
         while (addWaiterIfScheduled(waiter)) {
             waiter.suspend(Waiter.Reason.LINK);
+        }
+    }
+
+    /** Sends the end marker again if it has been sent, so that the consumer notices whether a closed connection has lost a message. */
+    public synchronized void repeatEndMarker() {
+        if (hasSentEndMarker) {
+            link.sendMessage(
+                    id.consumerIndex(),
+                    new StreamData(id, sentPageCount, List.of(), 0, new EndMarker(sentPageCount, sentRowCount)));
         }
     }
 
@@ -180,6 +190,7 @@ public final class OutboundStream {
         EndMarker endMarker =
                 isFinished ? new EndMarker(sentPageCount + pendingPages.size(), sentRowCount + pendingRowCount) : null;
         isOpen = !isFinished;
+        hasSentEndMarker = isFinished;
         StreamData data = new StreamData(id, sentPageCount, pendingPages, pendingRowCount, endMarker);
         sentPageCount += pendingPages.size();
         sentRowCount += pendingRowCount;

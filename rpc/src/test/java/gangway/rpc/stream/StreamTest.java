@@ -75,6 +75,20 @@ class StreamTest {
     private final FailingWaiter waiter = new FailingWaiter();
 
     @Test
+    void repeatsOnlyAnEndMarkerThatWasSent() {
+        producer.addPage(new byte[10], 5, waiter);
+        producer.repeatEndMarker();
+        assertThat(sentData).isEmpty();
+
+        producer.finish();
+        producer.repeatEndMarker();
+
+        assertThat(sentData).hasSize(2);
+        consumer.verifyData(sentData.getFirst());
+        assertThat(consumer.isRepeatedEnd(sentData.getLast())).isTrue();
+    }
+
+    @Test
     void sendsShortStreamAsOneMessageWithoutCredit() {
         addPages(3, 10);
         producer.finish();

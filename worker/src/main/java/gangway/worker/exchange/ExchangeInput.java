@@ -51,7 +51,7 @@ public final class ExchangeInput implements AutoCloseable {
                 requireNonNull(streamsByProducer.get(data.streamId().producerIndex()));
         CompletableFuture<?> stored;
         synchronized (this) {
-            if (isClosed) {
+            if (isClosed || stream.isRepeatedEnd(data)) {
                 return CompletableFuture.allOf();
             }
             stream.verifyData(data);

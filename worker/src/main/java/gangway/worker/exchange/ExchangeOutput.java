@@ -1,5 +1,6 @@
 package gangway.worker.exchange;
 
+import java.util.function.IntPredicate;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.PageEncoder;
@@ -110,6 +111,14 @@ public final class ExchangeOutput {
         getStream(consumerIndex).close();
         if (!Iterables.any(streams, OutboundStream::isOpen)) {
             closedByConsumers.complete(null);
+        }
+    }
+
+    void repeatEndMarkers(IntPredicate isAffectedConsumer) {
+        for (OutboundStream stream : streams) {
+            if (isAffectedConsumer.test(stream.getId().consumerIndex())) {
+                stream.repeatEndMarker();
+            }
         }
     }
 

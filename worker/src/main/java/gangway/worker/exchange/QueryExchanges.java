@@ -1,5 +1,6 @@
 package gangway.worker.exchange;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import gangway.node.quota.SharedResource;
@@ -83,6 +84,11 @@ public final class QueryExchanges implements AutoCloseable {
         } catch (RuntimeException exception) {
             onFailure.accept(exception);
         }
+    }
+
+    /** See {@link OutboundStream#repeatEndMarker}. */
+    public void repeatEndMarkers(IntPredicate isAffectedConsumer) {
+        outputsById.values().forEach(output -> output.repeatEndMarkers(isAffectedConsumer));
     }
 
     /** Returns the other workers with which a stream is still open. */

@@ -1,5 +1,8 @@
 package gangway.worker.query;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashSet;
+import gangway.columnar.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
 import gangway.control.query.FailureCause;
@@ -25,6 +28,10 @@ final class PeerWatcher {
     private final QueryExchanges exchanges;
     private final Consumer<FailureCause> onLoss;
     private final SilenceDetector silenceDetector;
+
+    /** The nodes to which a connection has closed since the end markers were last repeated. */
+    private final Set<NodeAddress> disconnectedPeers = ConcurrentHashMap.newKeySet();
+
     private volatile List<Integer> brokenPeers = List.of();
 
     PeerWatcher(
@@ -56,6 +63,10 @@ final class PeerWatcher {
             onLoss.accept(new FailureCause.NodeLoss("a worker lost its connection to the coordinator", List.of()));
             return;
         }
+        // A consumer of an earlier release would take a repeated end marker for an error.
+        if (ClusterVersion.isActive(2)) {
+            disconnectedPeers.add(address);
+        }
         for (int workerIndex : listDirectPeers()) {
             if (getAddress(workerIndex).equals(address)) {
                 links.watchLink(workerIndex, address);
@@ -74,6 +85,11 @@ final class PeerWatcher {
      */
     List<NodeAddress> advanceTick(long workerTickCount, BitSet watchedPeers) {
         silenceDetector.advanceTick();
+        if (!disconnectedPeers.isEmpty()) {
+            Set<NodeAddress> addresses = new HashSet<>(disconnectedPeers);
+            disconnectedPeers.removeAll(addresses);
+            exchanges.repeatEndMarkers(consumer -> addresses.contains(start.peerAddresses().get(consumer)));
+        }
         BitSet newPeers = exchanges.findOpenPeers();
         newPeers.andNot(watchedPeers);
         for (int peer : listDirectPeers(newPeers)) {

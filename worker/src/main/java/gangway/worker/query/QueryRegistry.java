@@ -1,5 +1,6 @@
 package gangway.worker.query;
 
+import gangway.control.protocol.WorkerSet;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -368,6 +369,8 @@ public final class QueryRegistry {
             case WorkerEffect.CheckConnections() -> deferredActions.add(() -> endpoint.pingConnections(_ -> true));
             case WorkerEffect.CheckPeerConnections(List<String> addresses) ->
                 deferredActions.add(() -> endpoint.pingConnections(peer -> addresses.contains(peer.toString())));
+            case WorkerEffect.AbortHandshakes(WorkerSet deadWorkers) ->
+                deferredActions.add(() -> links.abortHandshakes(deadWorkers));
             case WorkerEffect.RunSpeedTest(boolean isDegraded) ->
                 deferredActions.add(() -> speedMeter.startTest(ownWorkerIndex, isDegraded));
             case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->

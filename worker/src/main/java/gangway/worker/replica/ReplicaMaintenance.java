@@ -259,7 +259,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                     _ -> {});
             switch (result) {
                 case STORED -> damagedIds.remove(id);
-                case SOURCE_UNREACHABLE -> unreachableSources.add(sourceAddress);
+                case SOURCE_UNREACHABLE, SOURCE_SILENT -> unreachableSources.add(sourceAddress);
                 case FAILED -> {}
             }
             return result == SegmentTransfer.CopyResult.STORED;

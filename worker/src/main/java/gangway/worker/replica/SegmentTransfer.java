@@ -1,5 +1,9 @@
 package gangway.worker.replica;
 
+import java.util.function.BooleanSupplier;
+import gangway.control.query.SilenceDetector;
+import gangway.control.health.LinkTracker;
+import com.google.common.collect.Comparators;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
@@ -52,6 +56,11 @@ public final class SegmentTransfer implements AutoCloseable {
     private static final int THREADS_PER_POOL = 8;
     private static final Duration READ_POOL_STALL_THRESHOLD = Duration.ofSeconds(1);
 
+    /** A copy gives its thread to others once its source has been silent for this long. Each repeat doubles it. */
+    private static final Duration FIRST_SILENCE_TIMEOUT = LinkTracker.MAX_TIMEOUT;
+
+    private static final Duration SILENCE_POLL_INTERVAL = Duration.ofMillis(200);
+
     /** Asks a replica to copy segments from the sender. */
     record CopySegments(List<SegmentId> ids, WriteOrigin origin) {}
 
@@ -76,7 +85,8 @@ public final class SegmentTransfer implements AutoCloseable {
     enum CopyResult {
         STORED,
         FAILED,
-        SOURCE_UNREACHABLE
+        SOURCE_UNREACHABLE,
+        SOURCE_SILENT
     }
 
     private final RpcEndpoint endpoint;
@@ -232,12 +242,29 @@ public final class SegmentTransfer implements AutoCloseable {
     /** Copies one segment durably from {@code source}. {@code throttle} receives the size of each chunk, and the nanoseconds since its request. */
     CopyResult copySegment(
             NodeAddress source, SegmentId id, ObjLongConsumer<Integer> throttle, Consumer<String> onDiskError) {
+        return copySegment(source, id, throttle, onDiskError, () -> false);
+    }
+
+    private CopyResult copySegment(
+            NodeAddress source,
+            SegmentId id,
+            ObjLongConsumer<Integer> throttle,
+            Consumer<String> onDiskError,
+            BooleanSupplier isSourceSilent) {
+        if (isSourceSilent.getAsBoolean()) {
+            return CopyResult.SOURCE_SILENT;
+        }
         try (PendingSegment file = store.createSegment(id)) {
             long offset = 0;
             byte[] bytes;
             FileId fileId = new FileId(id.tableId(), id.shard(), id.writeId());
             CompletableFuture<TimedChunk> nextChunk = requestChunk(source, fileId, 0);
             do {
+                while (!awaitPollInterval(nextChunk)) {
+                    if (isSourceSilent.getAsBoolean()) {
+                        return CopyResult.SOURCE_SILENT;
+                    }
+                }
                 TimedChunk chunk = nextChunk.join();
                 bytes = chunk.chunk().bytes();
                 offset += bytes.length;
@@ -262,6 +289,13 @@ public final class SegmentTransfer implements AutoCloseable {
             endpoint.send(source, new CheckSegment(id));
             return CopyResult.FAILED;
         }
+    }
+
+    /** Returns whether {@code chunk} has arrived. */
+    private static boolean awaitPollInterval(CompletableFuture<TimedChunk> chunk) {
+        return chunk.thenApply(_ -> true)
+                .completeOnTimeout(false, SILENCE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private CompletableFuture<TimedChunk> requestChunk(NodeAddress source, FileId file, long offset) {
@@ -310,23 +344,40 @@ public final class SegmentTransfer implements AutoCloseable {
         }
     }
 
-    private DurableSegments copySegments(NodeAddress source, List<SegmentId> ids) throws InterruptedException {
+    /** Waits for a silent source on the calling thread, so that lost writers occupy none of the {@link #copyThreads}. */
+    DurableSegments copySegments(NodeAddress source, List<SegmentId> ids) throws InterruptedException {
         AtomicBoolean isSourceReachable = new AtomicBoolean(true);
         AtomicReference<@Nullable String> diskError = new AtomicReference<>();
         Queue<SegmentId> storedIds = new ConcurrentLinkedQueue<>();
-        copyThreads.invokeAll(Lists.transform(
-                ids,
-                id -> Executors.callable(() -> {
-                    CopyResult result = isSourceReachable.get()
-                            ? copySegment(source, id, (_, _) -> {}, diskError::set)
-                            : CopyResult.FAILED;
-                    if (result == CopyResult.STORED) {
-                        storedIds.add(id);
-                    } else if (result == CopyResult.SOURCE_UNREACHABLE) {
-                        isSourceReachable.set(false);
-                    }
-                })));
+        Queue<SegmentId> remainingIds = new ConcurrentLinkedQueue<>(ids);
+        Duration timeout = FIRST_SILENCE_TIMEOUT;
+        do {
+            long timeoutNanos = timeout.toNanos();
+            BooleanSupplier isSilent = () -> endpoint.isSilentSince(source, System.nanoTime() - timeoutNanos);
+            List<SegmentId> attemptedIds = List.copyOf(remainingIds);
+            remainingIds.clear();
+            copyThreads.invokeAll(Lists.transform(
+                    attemptedIds,
+                    id -> Executors.callable(() -> {
+                        CopyResult result = isSourceReachable.get()
+                                ? copySegment(source, id, (_, _) -> {}, diskError::set, isSilent)
+                                : CopyResult.FAILED;
+                        switch (result) {
+                            case STORED -> storedIds.add(id);
+                            case SOURCE_SILENT -> remainingIds.add(id);
+                            case SOURCE_UNREACHABLE -> isSourceReachable.set(false);
+                            case FAILED -> {}
+                        }
+                    })));
+            timeout = Comparators.min(timeout.multipliedBy(2), SilenceDetector.MAX_TIMEOUT);
+        } while (!remainingIds.isEmpty() && isSourceReachable.get() && answersProbe(source));
         return new DurableSegments(List.copyOf(storedIds), diskError.get());
+    }
+
+    private boolean answersProbe(NodeAddress source) {
+        return endpoint.request(source, new GetDiskStall(), DiskStall.class, SilenceDetector.MAX_TIMEOUT)
+                .handle((_, failure) -> failure == null)
+                .join();
     }
 
     private ExecutorService selectReadPool() {
