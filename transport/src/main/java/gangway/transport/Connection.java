@@ -1,6 +1,5 @@
 package gangway.transport;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.EOFException;
@@ -14,6 +13,7 @@ import java.nio.channels.CancelledKeyException;
 import java.nio.channels.Channel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;

@@ -106,7 +106,8 @@ final class WarmUpCluster implements AutoCloseable {
                             Long.MAX_VALUE,
                             ClusterVersion.FIRST,
                             List.of(),
-                            0, null));
+                            0,
+                            null));
             endpoint.send(sender, new WorkerMessage.CoordinatorHeartbeat(0));
         }
     }

@@ -1,6 +1,5 @@
 package gangway.control.manager;
 
-import gangway.control.protocol.WorkerSet;
 import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -15,6 +14,7 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.protocol.WorkerSet;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.LogHistory;
 import java.util.ArrayList;
@@ -186,7 +186,7 @@ final class WorkerMonitor {
                         listNewWorkerAddresses(Math.max(
                                 worker.registrationIndex(), heartbeat.position().stateIndex())),
                         trafficRates.getMedianBytesPerSecond(),
- findDeadWorkers()));
+                        findDeadWorkers()));
         ManifestRequest request = heartbeat.manifestRequest();
         if (request != null) {
             recoveredFiles.onRequest(worker, request);
@@ -215,7 +215,9 @@ final class WorkerMonitor {
                 workerIndexes.set(worker.index());
             }
         }
-        return workerIndexes.isEmpty() || context.state.getClusterVersion() < 2 ? null : WorkerSet.copyOf(workerIndexes);
+        return workerIndexes.isEmpty() || context.state.getClusterVersion() < 2
+                ? null
+                : WorkerSet.copyOf(workerIndexes);
     }
 
     private List<String> listNewWorkerAddresses(long knownStateIndex) {

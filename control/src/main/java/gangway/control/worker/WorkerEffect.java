@@ -1,9 +1,9 @@
 package gangway.control.worker;
 
-import gangway.control.protocol.WorkerSet;
 import gangway.columnar.SqlError;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.WorkerSet;
 import gangway.control.ticket.WorkerGrant;
 import java.util.List;
 

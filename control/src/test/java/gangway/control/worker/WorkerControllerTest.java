@@ -131,7 +131,8 @@ final class WorkerControllerTest {
                 Long.MAX_VALUE,
                 ClusterVersion.FIRST,
                 addresses,
-                0, null);
+                0,
+                null);
         assertThat(worker.onMessage(reply, 0)).containsExactly(new WorkerEffect.CheckPeerConnections(addresses));
     }
 
@@ -153,7 +154,8 @@ final class WorkerControllerTest {
                         oldestWriteId,
                         ClusterVersion.FIRST,
                         List.of(),
-                        0, null),
+                        0,
+                        null),
                 nowMillis);
     }
 
@@ -169,7 +171,8 @@ final class WorkerControllerTest {
                         Long.MAX_VALUE,
                         ClusterVersion.FIRST,
                         List.of(),
-                        0, null),
+                        0,
+                        null),
                 0);
     }
 

@@ -83,8 +83,9 @@ public final class Oids {
 
     static int getVirtualTableOid(QualifiedName name) {
         // No other object is in this range, because a packed prefix of one bit is 1.
-        int hash = new Key("virtual table " + name, 1 << (PAYLOAD_BITS - 1)).computeHash();
-        return BUILT_IN_TABLES.getOrDefault(name.name(), (1 << PAYLOAD_BITS) + hash);
+        int firstOid = 1 << PAYLOAD_BITS;
+        return BUILT_IN_TABLES.getOrDefault(
+                name.name(), firstOid + new Key("virtual table " + name, firstOid / 2).computeHash());
     }
 
     static int getRelationOid(Catalog catalog, QualifiedName name) {

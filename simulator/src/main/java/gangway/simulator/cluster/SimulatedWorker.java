@@ -202,7 +202,9 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                         simulation.ledgerChecker.onThreadsStarted(SimulatedWorker.this, grant);
                         startTask(grant.grantIndex());
                     }
-                    case WorkerEffect.CheckConnections _, WorkerEffect.CheckPeerConnections _, WorkerEffect.AbortHandshakes _ -> {}
+                    case WorkerEffect.CheckConnections _,
+                            WorkerEffect.CheckPeerConnections _,
+                            WorkerEffect.AbortHandshakes _ -> {}
                     case WorkerEffect.RunSpeedTest _ -> throw new AssertionError(name + " sent no speed report");
                     case WorkerEffect.StartSplit(long grantIndex) -> startTask(grantIndex);
                     case WorkerEffect.ReportSplit(long grantIndex) -> sendReport(grantIndex, false, null);

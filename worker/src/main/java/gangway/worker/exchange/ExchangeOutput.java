@@ -1,6 +1,5 @@
 package gangway.worker.exchange;
 
-import java.util.function.IntPredicate;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.PageEncoder;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The streams from one task to all consumers of its stage. Thread-safe. */

@@ -1,6 +1,5 @@
 package gangway.worker.exchange;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import gangway.node.quota.SharedResource;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** The streams of all of a query's tasks on one worker. They exist from the start message on. Thread-safe. */
 public final class QueryExchanges implements AutoCloseable {

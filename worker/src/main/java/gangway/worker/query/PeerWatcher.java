@@ -1,10 +1,8 @@
 package gangway.worker.query;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashSet;
-import gangway.columnar.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.query.FailureCause;
 import gangway.control.query.SilenceDetector;
 import gangway.rpc.RpcEndpoint;
@@ -14,8 +12,10 @@ import gangway.transport.NodeAddress;
 import gangway.worker.exchange.QueryExchanges;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -88,7 +88,8 @@ final class PeerWatcher {
         if (!disconnectedPeers.isEmpty()) {
             Set<NodeAddress> addresses = new HashSet<>(disconnectedPeers);
             disconnectedPeers.removeAll(addresses);
-            exchanges.repeatEndMarkers(consumer -> addresses.contains(start.peerAddresses().get(consumer)));
+            exchanges.repeatEndMarkers(
+                    consumer -> addresses.contains(start.peerAddresses().get(consumer)));
         }
         BitSet newPeers = exchanges.findOpenPeers();
         newPeers.andNot(watchedPeers);

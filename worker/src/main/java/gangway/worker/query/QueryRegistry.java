@@ -1,6 +1,5 @@
 package gangway.worker.query;
 
-import gangway.control.protocol.WorkerSet;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -8,6 +7,7 @@ import gangway.columnar.SqlState;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.protocol.WorkerSet;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.WorkerGrant;
 import gangway.control.worker.WorkerController;

@@ -1,14 +1,13 @@
 package gangway.worker.replica;
 
-import java.util.function.BooleanSupplier;
-import gangway.control.query.SilenceDetector;
-import gangway.control.health.LinkTracker;
-import com.google.common.collect.Comparators;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.FileId;
+import gangway.control.health.LinkTracker;
+import gangway.control.query.SilenceDetector;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.LongRequests;
 import gangway.rpc.query.ReadChunk;
@@ -40,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;

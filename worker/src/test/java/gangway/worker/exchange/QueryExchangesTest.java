@@ -1,6 +1,5 @@
 package gangway.worker.exchange;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.node.quota.ResourceOwner;
@@ -11,6 +10,7 @@ import gangway.rpc.stream.StreamId;
 import gangway.rpc.stream.StreamMessage.EndMarker;
 import gangway.rpc.stream.StreamMessage.StreamData;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.Assertions;
@@ -50,10 +50,28 @@ final class QueryExchangesTest {
         ResourceOwner owner = new ResourceOwner("finance", _ -> {});
         SpoolSpace space = new SpoolSpace(1_000, 1_000, directory);
         TaskAssignment task = new TaskAssignment(
-                0, 0, 1, 0, List.of(createExchange(1, 1, 2)), createExchange(3, 7), null, List.of(), Map.of(), false, false, 0, List.of());
+                0,
+                0,
+                1,
+                0,
+                List.of(createExchange(1, 1, 2)),
+                createExchange(3, 7),
+                null,
+                List.of(),
+                Map.of(),
+                false,
+                false,
+                0,
+                List.of());
         List<Throwable> failures = new ArrayList<>();
         try (QueryExchanges exchanges = new QueryExchanges(
-                9, 0, OWN_INDEX, List.of(task), space.openAccounts(owner), space.memory().openAccount(owner), (_, _) -> {})) {
+                9,
+                0,
+                OWN_INDEX,
+                List.of(task),
+                space.openAccounts(owner),
+                space.memory().openAccount(owner),
+                (_, _) -> {})) {
             StreamData end = new StreamData(new StreamId(9, 0, 1, 1, OWN_INDEX), 0, List.of(), 0, new EndMarker(0, 0));
             exchanges.receiveMessage(end, failures::add);
             exchanges.receiveMessage(end, failures::add);
@@ -61,7 +79,8 @@ final class QueryExchangesTest {
             assertThat(exchanges.findLastProducers(2).stream()).containsExactly(2);
 
             exchanges.receiveMessage(
-                    new StreamData(new StreamId(9, 0, 1, 2, OWN_INDEX), 1, List.of(), 0, new EndMarker(1, 5)), failures::add);
+                    new StreamData(new StreamId(9, 0, 1, 2, OWN_INDEX), 1, List.of(), 0, new EndMarker(1, 5)),
+                    failures::add);
             assertThat(failures).singleElement().asString().contains("expected page 0");
         }
     }
