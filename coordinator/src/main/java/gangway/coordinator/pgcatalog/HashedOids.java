@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  */
 final class HashedOids {
     /** Identifies an object, whose identifier is below {@code limit}. */
-    record Key(String text, int limit) {
+    record ObjectKey(String text, int limit) {
         int computeHash() {
             int hash = Hashing.murmur3_32_fixed().hashString(text, UTF_8).asInt();
             return Oids.FIRST_USER_OID + Math.floorMod(hash, limit - Oids.FIRST_USER_OID);
@@ -45,17 +45,17 @@ final class HashedOids {
     /** Most catalog versions change no definition, and so reuse this. */
     private static volatile Parts latestParts = new Parts(List.of(), new HashedOids(List.of()));
 
-    private final Map<Key, Integer> replacementsByKey = new HashMap<>();
+    private final Map<ObjectKey, Integer> replacementsByKey = new HashMap<>();
 
-    private HashedOids(Iterable<Key> keys) {
+    private HashedOids(Iterable<ObjectKey> keys) {
         Set<Integer> usedOids = new HashSet<>();
-        List<Key> collidingKeys = new ArrayList<>();
-        for (Key key : keys) {
+        List<ObjectKey> collidingKeys = new ArrayList<>();
+        for (ObjectKey key : keys) {
             if (!usedOids.add(key.computeHash())) {
                 collidingKeys.add(key);
             }
         }
-        for (Key key : collidingKeys) {
+        for (ObjectKey key : collidingKeys) {
             int oid = key.computeHash();
             while (!usedOids.add(oid)) {
                 oid = oid + 1 == key.limit() ? Oids.FIRST_USER_OID : oid + 1;
@@ -65,16 +65,16 @@ final class HashedOids {
     }
 
     /** Returns the identifier of a schema or role. */
-    static int getNameOid(Catalog catalog, Key key) {
+    static int getNameOid(Catalog catalog, ObjectKey key) {
         return NAMES.getUnchecked(catalog).getOid(key);
     }
 
     /** Returns the identifier of an object that belongs to a relation. */
-    static int getPartOid(Catalog catalog, Key key) {
+    static int getPartOid(Catalog catalog, ObjectKey key) {
         return PARTS.getUnchecked(catalog).getOid(key);
     }
 
-    private int getOid(Key key) {
+    private int getOid(ObjectKey key) {
         return replacementsByKey.getOrDefault(key, key.computeHash());
     }
 
@@ -111,9 +111,9 @@ final class HashedOids {
         return parts.oids();
     }
 
-    private static List<Key> listPartKeys(Catalog catalog, long relationId) {
+    private static List<ObjectKey> listPartKeys(Catalog catalog, long relationId) {
         int relationOid = Oids.getRelationOid(relationId);
-        List<Key> keys = new ArrayList<>(List.of(Oids.createPartKey(relationOid, 0)));
+        List<ObjectKey> keys = new ArrayList<>(List.of(Oids.createPartKey(relationOid, 0)));
         if (catalog.findRelation(relationId) instanceof TableDefinition table) {
             IntStream.rangeClosed(1, table.columns().size())
                     .forEach(number -> keys.add(Oids.createPartKey(relationOid, number)));

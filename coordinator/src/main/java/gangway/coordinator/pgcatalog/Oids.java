@@ -3,7 +3,7 @@ package gangway.coordinator.pgcatalog;
 import com.google.common.collect.ImmutableMap;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.User;
-import gangway.coordinator.pgcatalog.HashedOids.Key;
+import gangway.coordinator.pgcatalog.HashedOids.ObjectKey;
 import gangway.plan.catalog.QualifiedName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +85,7 @@ public final class Oids {
         // No other object is in this range, because a packed prefix of one bit is 1.
         int firstOid = 1 << PAYLOAD_BITS;
         return BUILT_IN_TABLES.getOrDefault(
-                name.name(), firstOid + new Key("virtual table " + name, firstOid / 2).computeHash());
+                name.name(), firstOid + new ObjectKey("virtual table " + name, firstOid / 2).computeHash());
     }
 
     static int getRelationOid(Catalog catalog, QualifiedName name) {
@@ -111,7 +111,7 @@ public final class Oids {
     }
 
     static int getFunctionOid(String name) {
-        return new Key("function " + name, Integer.MAX_VALUE).computeHash();
+        return new ObjectKey("function " + name, Integer.MAX_VALUE).computeHash();
     }
 
     /** Returns the identifier of an object that belongs to a relation: a column's default or, for 0, a view's rule. */
@@ -125,30 +125,30 @@ public final class Oids {
     }
 
     /** Returns the keys of the relations whose identifiers are hashes. */
-    static List<Key> listRelationKeys(List<Long> relationIds) {
+    static List<ObjectKey> listRelationKeys(List<Long> relationIds) {
         return relationIds.stream()
                 .filter(relationId -> getRelationOid(relationId) < 1 << PAYLOAD_BITS)
                 .map(Oids::createRelationKey)
                 .toList();
     }
 
-    static Key createSchemaKey(String name) {
-        return new Key("schema " + name, Integer.MAX_VALUE);
+    static ObjectKey createSchemaKey(String name) {
+        return new ObjectKey("schema " + name, Integer.MAX_VALUE);
     }
 
-    static Key createRoleKey(String name) {
-        return new Key("role " + name, Integer.MAX_VALUE);
+    static ObjectKey createRoleKey(String name) {
+        return new ObjectKey("role " + name, Integer.MAX_VALUE);
     }
 
-    static Key createPartKey(int relationOid, int columnNumber) {
-        return new Key("part " + relationOid + " " + columnNumber, Integer.MAX_VALUE);
+    static ObjectKey createPartKey(int relationOid, int columnNumber) {
+        return new ObjectKey("part " + relationOid + " " + columnNumber, Integer.MAX_VALUE);
     }
 
-    static Key createNamedPartKey(int relationOid, String kind, String name) {
-        return new Key(kind + " " + relationOid + " " + name, 1 << PAYLOAD_BITS);
+    static ObjectKey createNamedPartKey(int relationOid, String kind, String name) {
+        return new ObjectKey(kind + " " + relationOid + " " + name, 1 << PAYLOAD_BITS);
     }
 
-    private static Key createRelationKey(long relationId) {
-        return new Key("relation " + relationId, 1 << PAYLOAD_BITS);
+    private static ObjectKey createRelationKey(long relationId) {
+        return new ObjectKey("relation " + relationId, 1 << PAYLOAD_BITS);
     }
 }

@@ -57,7 +57,7 @@ final class HashedOidsTest {
                 .doesNotHaveDuplicates();
     }
 
-    private static List<Integer> findCollision(IntFunction<HashedOids.Key> keyFactory) {
+    private static List<Integer> findCollision(IntFunction<HashedOids.ObjectKey> keyFactory) {
         Map<Integer, Integer> indexesByHash = new HashMap<>();
         for (int index = 1; ; index++) {
             Integer earlierIndex = indexesByHash.put(keyFactory.apply(index).computeHash(), index);
