@@ -166,6 +166,28 @@ final class StateMemoryTest {
     }
 
     @Test
+    void noHistoryIsLostWhileDiscardingStatisticsSuffices() {
+        assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> driver.reloadTable(tableId, 1_000)))
+                .hasMessageContaining("metadata");
+
+        driver.expireHistory();
+
+        assertThat(driver.warnings).isEmpty();
+        driver.reloadTable(tableId, 1_000);
+    }
+
+    @Test
+    void beforeTheLimitIsEnforcedOnlyATeamWithMostOfALargeStateLosesHistory() {
+        driver.applyRecord(new LogRecord.SetStateLimits(StateLimits.NONE));
+        growState(Growth.DROPPED_TABLES, 1);
+        driver.commitChanges(new CatalogChange.DropRelation(driver.createTable(SMALL_TEAM, 1, 8)));
+        driver.reloadTable(tableId, 1_000);
+
+        assertThat(driver.getMemory().findShortage(new StateLimits(1, 1)).excessBytesByTeam())
+                .containsOnlyKeys(LARGE_TEAM);
+    }
+
+    @Test
     void pastReadsArePlannedWithTheLatestStatisticsOnceTheStateIsLarge() {
         for (int step = 1; step <= 20; step++) {
             growState(Growth.SNAPSHOTS_OF_RELOADS, step);

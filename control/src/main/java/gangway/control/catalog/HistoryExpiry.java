@@ -95,15 +95,9 @@ public final class HistoryExpiry {
                         "it has reached its storage_limit");
             }
         });
-        // The loss of statistics may end the shortage.
-        (discardingTableIds.size() < MAX_DISCARDING_TABLE_COUNT ? memory : MemoryShortage.NONE)
-                .excessBytesByTeam()
-                .forEach((owner, excessBytes) -> expireOldest(
-                        owner,
-                        listItems(tableIdsByOwner.getOrDefault(owner, List.of())),
-                        item -> StateSizes.measureValue(item.metadata()),
-                        excessBytes,
-                        "it has reached its share of the cluster's metadata"));
+        memory.excessBytesByTeam()
+                .forEach((owner, excessBytes) -> expireMetadata(
+                        owner, tableIdsByOwner.getOrDefault(owner, List.of()), excessBytes, memory.discardsStatistics()));
         catalog.groups().values().forEach(this::expireLostFiles);
         spaceExpiry.expireHistory(catalog, nowMicros, shortages, this);
         List<CatalogChange> changes = new ArrayList<>();
@@ -114,6 +108,22 @@ public final class HistoryExpiry {
             changes.add(new CatalogChange.DiscardPastStatistics(discardingTableIds));
         }
         return changes;
+    }
+
+    /** Statistics that are about to be discarded reduce the excess, so no history is lost in their place. */
+    private void expireMetadata(String owner, List<Long> tableIds, long excessBytes, boolean discardsStatistics) {
+        long remainingBytes = excessBytes;
+        for (long tableId : discardsStatistics ? tableIds : List.<Long>of()) {
+            remainingBytes -= PastStatistics.measureDiscardableBytes(
+                    requireNonNull(catalog.history().tables().get(tableId)).epochs(),
+                    catalog.tables().get(tableId));
+        }
+        expireOldest(
+                owner,
+                listItems(tableIds),
+                item -> StateSizes.measureValue(item.metadata()),
+                remainingBytes,
+                "it has reached its share of the cluster's metadata");
     }
 
     private void expireByTime(long tableId, TableHistory history, long horizonMicros) {

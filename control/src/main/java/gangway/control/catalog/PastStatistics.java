@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import java.util.ArrayList;
 import gangway.columnar.ColumnStatistics;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,13 @@ final class PastStatistics {
             }
             hasLaterStatistics |= hasStatistics(table);
         }
+    }
+
+    /** Returns the size that {@link #discardStatistics} would free. */
+    static long measureDiscardableBytes(List<Epoch> epochs, @Nullable Table current) {
+        List<Epoch> reducedEpochs = new ArrayList<>(epochs);
+        discardStatistics(reducedEpochs, current);
+        return StateSizes.measureChange(reducedEpochs, epochs, (_, _, _) -> {});
     }
 
     /** Returns the statistics of {@code version}, or else the latest ones of its table, scaled to its row count. */

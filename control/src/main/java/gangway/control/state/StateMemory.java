@@ -112,18 +112,18 @@ public final class StateMemory {
         // The loss of history is permanent, so the transient parts never cause it.
         long freeBytes = computeFreeBytes(effectiveLimits, 0, 0);
         Map<String, Long> excessBytesByTeam = new TreeMap<>();
-        // A state above its limit no longer grows. The cause may be one node's small heap, which must not erase all
-        // history.
-        if (freeBytes >= 0 || !isEnforced) {
-            for (String team : catalogs.usage.getBytesByTeam().keySet()) {
-                long excessBytes = (getTeamBytes(team) - HISTORY_FACTOR * freeBytes) / (HISTORY_FACTOR + 1);
-                if (excessBytes > 0) {
-                    excessBytesByTeam.put(team, excessBytes);
-                }
+        long durableBytes = getDurableBytes();
+        for (String team : catalogs.usage.getBytesByTeam().keySet()) {
+            long teamBytes = getTeamBytes(team);
+            long excessBytes = (teamBytes - HISTORY_FACTOR * freeBytes) / (HISTORY_FACTOR + 1);
+            // A state may be above its limit because of an upgrade or one node's small heap, which must not erase all history.
+            // Without refusals, however, nothing else stops a team that fills it.
+            if (excessBytes > 0 && (freeBytes >= 0 || (!isEnforced && teamBytes > durableBytes / 2))) {
+                excessBytesByTeam.put(team, excessBytes);
             }
         }
         return new HistoryExpiry.MemoryShortage(
-                isEnforced && getDurableBytes() > getLowerLimitBytes(limits) / PAST_STATISTICS_DIVISOR,
+                isEnforced && durableBytes > getLowerLimitBytes(limits) / PAST_STATISTICS_DIVISOR,
                 excessBytesByTeam);
     }
 
