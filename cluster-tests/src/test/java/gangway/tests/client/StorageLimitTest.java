@@ -59,7 +59,11 @@ class StorageLimitTest extends ClientTestBase {
         String sql = "CREATE TEMPORARY TABLE t%1$s (n int); COMMENT ON TABLE t%1$s IS '" + "x".repeat(7 << 20) + "';";
         // The limits are lower on a smaller heap, which a local cluster derives from the machine's memory.
         try (TestCluster largeHeapCluster = TestCluster.startWithEnvironment(
-                        Map.of("GANGWAY_MANAGER_JAVA_OPTIONS", "-Xms64m -Xmx4g"),
+                        Map.of(
+                                "GANGWAY_MANAGER_JAVA_OPTIONS",
+                                "-Xms64m -Xmx4g",
+                                "GANGWAY_COORDINATOR_JAVA_OPTIONS",
+                                "-Dgangway.definition_limit=128MB"),
                         "--managers=1",
                         "--coordinators=1",
                         "--workers=1");

@@ -97,7 +97,10 @@ public final class HistoryExpiry {
         });
         memory.excessBytesByTeam()
                 .forEach((owner, excessBytes) -> expireMetadata(
-                        owner, tableIdsByOwner.getOrDefault(owner, List.of()), excessBytes, memory.discardsStatistics()));
+                        owner,
+                        tableIdsByOwner.getOrDefault(owner, List.of()),
+                        excessBytes,
+                        memory.discardsStatistics()));
         catalog.groups().values().forEach(this::expireLostFiles);
         spaceExpiry.expireHistory(catalog, nowMicros, shortages, this);
         List<CatalogChange> changes = new ArrayList<>();

@@ -1,7 +1,7 @@
 package gangway.control.catalog;
 
-import java.util.ArrayList;
 import gangway.columnar.ColumnStatistics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

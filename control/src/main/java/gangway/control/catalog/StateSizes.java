@@ -49,8 +49,19 @@ public final class StateSizes {
         void onChange(@Nullable Object before, @Nullable Object after, long changeBytes);
     }
 
-    /** {@code getters} read the components that are references. */
-    private record Layout(long byteCount, MethodHandle[] getters) {}
+    /** {@code getters} read the components that are references, and {@code gatedGetters} the primitives of later cluster versions. */
+    private record Layout(long byteCount, MethodHandle[] getters, MethodHandle[] gatedGetters) {
+        long measureGatedPrimitives(Record value) {
+            long gatedBytes = 0;
+            for (MethodHandle getter : gatedGetters) {
+                Object component = readComponent(getter, value);
+                if (component instanceof Number number ? number.doubleValue() != 0 : Boolean.TRUE.equals(component)) {
+                    gatedBytes += measureSlot(long.class);
+                }
+            }
+            return gatedBytes;
+        }
+    }
 
     private static final ClassValue<Layout> LAYOUTS = new ClassValue<>() {
         @Override
@@ -119,7 +130,7 @@ public final class StateSizes {
     private static long measureRecord(Record value) {
         Record stored = selectMeasuredForm(value);
         Layout layout = LAYOUTS.get(value.getClass());
-        long byteCount = layout.byteCount();
+        long byteCount = layout.byteCount() + layout.measureGatedPrimitives(stored);
         for (MethodHandle getter : layout.getters()) {
             byteCount += measureValue(readComponent(getter, stored));
         }
@@ -129,8 +140,9 @@ public final class StateSizes {
     private static long measureRecordChange(Record before, Record after, EntryListener listener) {
         Record first = selectMeasuredForm(before);
         Record second = selectMeasuredForm(after);
-        long changeBytes = 0;
-        for (MethodHandle getter : LAYOUTS.get(before.getClass()).getters()) {
+        Layout layout = LAYOUTS.get(before.getClass());
+        long changeBytes = layout.measureGatedPrimitives(second) - layout.measureGatedPrimitives(first);
+        for (MethodHandle getter : layout.getters()) {
             changeBytes += measureChange(readComponent(getter, first), readComponent(getter, second), listener);
         }
         return changeBytes;
@@ -205,20 +217,23 @@ public final class StateSizes {
                 : ARRAY_BYTES + dataBytes * (dataBytes < MIN_LARGE_ARRAY_BYTES ? COPY_COUNT : COPY_COUNT + 1);
     }
 
-    /** A component of a later cluster version counts only by what it refers to, so adding one changes no earlier measure. */
+    /** A component of a later cluster version counts nothing while it has its default value, so adding one changes no earlier measure. */
     private static Layout createLayout(Class<?> type) {
         long byteCount = HEADER_BYTES;
         List<MethodHandle> getters = new ArrayList<>();
+        List<MethodHandle> gatedGetters = new ArrayList<>();
         for (RecordComponent component : requireNonNull(type.getRecordComponents())) {
             Class<?> componentType = component.getType();
             if (!component.isAnnotationPresent(SinceVersion.class)) {
                 byteCount += measureSlot(componentType);
+            } else if (componentType.isPrimitive()) {
+                gatedGetters.add(findGetter(type, component.getName()));
             }
             if (!componentType.isPrimitive()) {
                 getters.add(findGetter(type, component.getName()));
             }
         }
-        return new Layout(byteCount, getters.toArray(MethodHandle[]::new));
+        return new Layout(byteCount, getters.toArray(MethodHandle[]::new), gatedGetters.toArray(MethodHandle[]::new));
     }
 
     /** The encoding of an integer has a variable length, and most are small. */

@@ -116,15 +116,15 @@ public final class StateMemory {
         for (String team : catalogs.usage.getBytesByTeam().keySet()) {
             long teamBytes = getTeamBytes(team);
             long excessBytes = (teamBytes - HISTORY_FACTOR * freeBytes) / (HISTORY_FACTOR + 1);
-            // A state may be above its limit because of an upgrade or one node's small heap, which must not erase all history.
+            // A state may be above its limit because of an upgrade or one node's small heap, which must not erase all
+            // history.
             // Without refusals, however, nothing else stops a team that fills it.
             if (excessBytes > 0 && (freeBytes >= 0 || (!isEnforced && teamBytes > durableBytes / 2))) {
                 excessBytesByTeam.put(team, excessBytes);
             }
         }
         return new HistoryExpiry.MemoryShortage(
-                isEnforced && durableBytes > getLowerLimitBytes(limits) / PAST_STATISTICS_DIVISOR,
-                excessBytesByTeam);
+                isEnforced && durableBytes > getLowerLimitBytes(limits) / PAST_STATISTICS_DIVISOR, excessBytesByTeam);
     }
 
     /** Returns by how much the durable part could still grow beside {@code otherBytes}, after the catalog has grown. */
