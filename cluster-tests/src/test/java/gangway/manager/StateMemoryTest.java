@@ -44,7 +44,7 @@ final class StateMemoryTest {
     private static final String SMALL_TEAM = "sales";
     private static final String TEXT = "x".repeat(2_000);
 
-    private enum Growth {
+    enum Growth {
         TABLES,
         SHARD_COUNTS,
         COMMENTS,
