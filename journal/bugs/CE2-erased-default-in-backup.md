@@ -23,6 +23,7 @@ The managers' catalog still has the value until the column or table is dropped, 
 ## Test
 
 `ErasedDefaultTest`, which also restores tables in which all or some rows still need the value.
+`ErasureScopeTest.removesTheDroppedDefaultOfAnAddedColumn` shows the value in the catalog, and is expected to fail.
 
 ## Cost
 

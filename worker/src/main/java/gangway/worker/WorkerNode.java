@@ -80,6 +80,7 @@ public final class WorkerNode implements AutoCloseable {
         threads = new ThreadAccounting(
                 options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
         endpoint = RpcEndpoint.bind(config);
+        QuarantineDirectories.answerErasureRequests(endpoint, directory);
         ManagerDirectory managers = new ManagerDirectory(config, endpoint, membership.getClusterId());
         transfer = new SegmentTransfer(
                 endpoint,

@@ -1,16 +1,21 @@
 package gangway.tests.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.google.common.io.MoreFiles;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure reaches all that it selects or names what remains, and changes nothing else. */
 final class ErasureScopeTest {
@@ -64,36 +69,85 @@ final class ErasureScopeTest {
     }
 
     @Test
+    void namesAQuarantineDirectoryAndAStoppedWorker() throws Exception {
+        String eraseSql = "ERASE TICKETS WHERE false";
+        try (TestCluster own = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 2);
+                SqlClient client = new SqlClient(own.openConnection(0, "admin"));
+                Statement statement = client.connection().createStatement()) {
+            Path quarantine = Files.createDirectory(own.getDirectory().resolve("worker-1/quarantine-7"));
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> client.execute(eraseSql))
+                    .withMessageContainingAll("worker-1", "quarantine-7");
+            Files.delete(quarantine);
+            own.killNode("worker-0");
+
+            statement.execute(eraseSql);
+
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("worker-0");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "CE2", withExceptions = AssertionError.class)
+    void removesTheDroppedDefaultOfAnAddedColumn() throws Exception {
+        admin.execute(
+                "CREATE TABLE logins AS SELECT 1 AS id",
+                "ALTER TABLE logins ADD token text DEFAULT 'first-secret'",
+                "ALTER TABLE logins ALTER token DROP DEFAULT",
+                "UPDATE logins SET token = NULL",
+                "VACUUM FULL logins",
+                "ANALYZE logins",
+                "ERASE TICKETS WHERE team = 'admin'");
+
+        assertThat(MoreFiles.listFiles(cluster.getDirectory().resolve("manager-0")))
+                .filteredOn(Files::isRegularFile)
+                .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("first-secret"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "LK27", withExceptions = SQLException.class)
+    void vacuumsATableOfASnapshotAfterALayoutChange() throws SQLException {
+        admin.execute(
+                "CREATE TABLE shipments AS SELECT 1 AS id",
+                "CREATE SNAPSHOT shipped FOR TABLE shipments",
+                "ALTER TABLE shipments SET (shards = 3)");
+        try {
+            admin.execute("VACUUM shipments");
+            admin.assertRows("SELECT id FROM shipments FOR SNAPSHOT shipped", "1");
+        } finally {
+            admin.execute("DROP SNAPSHOT shipped");
+        }
+    }
+
+    @Test
     void lateReportOfACoordinatorNeitherErasesNorRestoresAText() throws Exception {
-        String readSql = "SELECT id, pg_sleep(600) FROM charges";
+        String writeSql = "UPDATE charges SET id = 2";
         String historySql =
                 "SELECT team, sql FROM gangway.query_history WHERE team IN ('kept', 'erased') AND state <> 'succeeded' ORDER BY 1";
         try (SqlClient kept = connect(1, "kept");
                 SqlClient erased = connect(1, "erased")) {
             kept.execute("CREATE TABLE charges AS SELECT 1 AS id");
-            String processId = kept.queryRows("SELECT pg_backend_pid()").getFirst();
+            // Its later report has no text, because its ticket had it. That of the schema change has one.
+            kept.execute("BEGIN", writeSql);
             erased.execute("BEGIN", "CREATE VIEW secret AS SELECT 'mia' AS name");
-            CompletableFuture<String> read = kept.startStatement(readSql);
-            admin.waitForRows("SELECT sql FROM gangway.tickets WHERE team = 'kept' AND state = 'running'", readSql);
+            // The managers answer after they have the start of the schema change.
+            erased.execute("SELECT count(*) FROM gangway.tickets");
             cluster.pauseNode("coordinator-1");
             try {
-                admin.waitForRows(historySql, "erased|CREATE VIEW secret AS SELECT 'mia' AS name", "kept|" + readSql);
+                admin.waitForRows(historySql, "erased|CREATE VIEW secret AS SELECT 'mia' AS name", "kept|" + writeSql);
                 admin.execute("ERASE TICKETS WHERE team = 'erased'");
             } finally {
                 cluster.resumeNode("coordinator-1");
             }
 
-            TestCluster.waitUntilAsserted(() -> {
-                admin.execute("SELECT pg_cancel_backend(%s)".formatted(processId));
-                assertThat(read).isDone();
-            });
+            kept.execute("ROLLBACK");
             erased.execute("ROLLBACK");
             // This statement is reported after the other two.
             kept.execute("SELECT id AS marker FROM charges");
             admin.waitForRows(
                     "SELECT count(*) FROM gangway.query_history WHERE team = 'kept' AND sql LIKE '%marker%'", "1");
         }
-        admin.assertRows(historySql, "erased|<erased>", "kept|" + readSql);
+        admin.assertRows(historySql, "erased|<erased>", "kept|" + writeSql);
     }
 
     @Test

@@ -21,6 +21,7 @@ import gangway.coordinator.audit.AuditEraser;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.CommandFuture;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.execution.TextEraser;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;
@@ -271,11 +272,16 @@ public final class AdministrationStatements {
                                 SqlQuoting.quoteLiteral(FINISHED_TICKETS_SQL),
                                 SqlQuoting.quoteLiteral(AuditEraser.SQL_PREFIX)));
         List<Long> ticketIds = ImmutableList.copyOf(Iterables.concat(selectedIds, impliedIds));
-        session.getServices()
-                .queries()
-                .getEraser()
-                .eraseTickets(
-                        session.getServices().getControlPlane(), ticketIds, session.getCancellation()::throwIfCanceled);
+        TextEraser eraser = session.getServices().queries().getEraser();
+        ControlPlane controlPlane = session.getServices().getControlPlane();
+        eraser.eraseTickets(controlPlane, ticketIds, session.getCancellation()::throwIfCanceled);
+        List<String> absentNames = eraser.checkRemainingCopies(controlPlane);
+        if (!absentNames.isEmpty()) {
+            session.sendWarning(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "these nodes do not answer, and keep their copies until they return: "
+                            + String.join(", ", absentNames));
+        }
         new SnapshotHolders(session, queries.getDirectory()).awaitRelease(erasedVersion);
         return "ERASE TICKETS " + selectedIds.size();
     }

@@ -1,12 +1,17 @@
 package gangway.coordinator.execution;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Worker;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.ErasureProgress;
 import gangway.control.protocol.Event;
+import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
@@ -14,8 +19,13 @@ import gangway.coordinator.system.ClusterReader;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -94,14 +104,69 @@ public final class TextEraser {
             }
             if (obstacles.stream().noneMatch(Obstacle::isTransient)
                     || stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
-                throw new SqlException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the tickets are erased, but copies remain: "
-                                + obstacles.stream().map(Obstacle::description).collect(Collectors.joining("; ")),
-                        "A node removes its copies when it has caught up. Delete the files that it keeps yourself. Then repeat the statement to confirm.");
+                throw createCopiesError(Lists.transform(obstacles, Obstacle::description));
             }
             Blocking.sleep(POLL_INTERVAL);
         }
+    }
+
+    /**
+     * Returns the names of the workers and coordinators that keep their copies until they return. Throws 55000 if a worker keeps files
+     * that only an operator deletes.
+     */
+    public List<String> checkRemainingCopies(ControlPlane controlPlane) {
+        Set<String> absentNames = new TreeSet<>();
+        Map<String, CompletableFuture<ErasureProgress>> repliesByName = new TreeMap<>();
+        for (Worker worker : controlPlane.getCatalog().workers()) {
+            if (worker.membership() == Worker.Membership.DROPPED) {
+                continue;
+            }
+            if (!worker.isAlive()) {
+                absentNames.add(worker.getName());
+            } else if (ClusterVersion.isActive(2)) {
+                repliesByName.put(worker.getName(), requestProgress(worker.getAddress()));
+            }
+        }
+        List<String> keptFiles = new ArrayList<>();
+        repliesByName.forEach((name, reply) -> {
+            try {
+                List<String> files = Blocking.awaitFuture(reply).keptFiles();
+                if (!files.isEmpty()) {
+                    keptFiles.add(describeKeptFiles(name, files));
+                }
+            } catch (SqlException _) {
+                absentNames.add(name);
+            }
+        });
+        if (!keptFiles.isEmpty()) {
+            throw createCopiesError(keptFiles);
+        }
+        // A restarted coordinator has an entry for each boot.
+        Map<String, Boolean> hasLeaseByName = new HashMap<>();
+        ClusterReader.awaitReply(
+                        controlPlane.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class))
+                .coordinators()
+                .forEach(status ->
+                        hasLeaseByName.merge(status.identity().name(), status.hasLease(), Boolean::logicalOr));
+        absentNames.addAll(
+                Maps.filterValues(hasLeaseByName, hasLease -> !hasLease).keySet());
+        return List.copyOf(absentNames);
+    }
+
+    private static SqlException createCopiesError(List<String> descriptions) {
+        return new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the tickets are erased, but copies remain: " + String.join("; ", descriptions),
+                "A node removes its copies when it has caught up. Delete the files that it keeps yourself. Then repeat the statement to confirm.");
+    }
+
+    private static String describeKeptFiles(String nodeName, List<String> files) {
+        return "node \"%s\" keeps %s".formatted(nodeName, files);
+    }
+
+    private CompletableFuture<ErasureProgress> requestProgress(String address) {
+        return endpoint.request(
+                NodeAddress.parse(address), new ErasureProgress.Request(), ErasureProgress.class, REPLY_TIMEOUT);
     }
 
     private static List<Node> listNodes(ControlPlane controlPlane, Set<Integer> coordinatorIds) {
@@ -119,11 +184,7 @@ public final class TextEraser {
     private @Nullable Obstacle findObstacle(Node node, long stateIndex) {
         ErasureProgress progress;
         try {
-            progress = Blocking.awaitFuture(endpoint.request(
-                    NodeAddress.parse(node.address()),
-                    new ErasureProgress.Request(),
-                    ErasureProgress.class,
-                    REPLY_TIMEOUT));
+            progress = Blocking.awaitFuture(requestProgress(node.address()));
         } catch (SqlException _) {
             return new Obstacle("node \"%s\" does not answer".formatted(node.name()), node.isAlive());
         }
@@ -132,7 +193,6 @@ public final class TextEraser {
         }
         return progress.keptFiles().isEmpty()
                 ? null
-                : new Obstacle(
-                        "node \"%s\" keeps %s".formatted(node.name(), progress.keptFiles()), /* isTransient= */ false);
+                : new Obstacle(describeKeptFiles(node.name(), progress.keptFiles()), /* isTransient= */ false);
     }
 }
