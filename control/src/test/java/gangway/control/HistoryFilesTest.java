@@ -3,6 +3,7 @@ package gangway.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
@@ -18,9 +19,11 @@ import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +33,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Files that only history holds, beside dead and dropped workers, forced recoveries and full disks. Each table has one shard. */
+/** Files that only history holds, beside dead and dropped workers, forced recoveries, full disks and clock steps. Each table has one shard. */
 final class HistoryFilesTest {
     private static final long TABLE_ID = 1;
     private static final long DISK_BYTES = 80_000;
@@ -61,6 +65,8 @@ final class HistoryFilesTest {
             commitChanges(drop);
             commitChanges(planCreation(getCatalog(), 2, "a"));
         }
+        assertThat(listReplicas(2)).containsAll(replicas);
+
         // The only live replica loses its disk before it is copied.
         startWorker(replicas.getFirst());
         fixture.advanceTime(10_000);
@@ -68,6 +74,17 @@ final class HistoryFilesTest {
         fixture.advanceTime(60_000);
 
         assertThat(countCopies(file)).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void writesANewTableBesideTheDeadReplicasOfHistory() {
+        startCluster(6);
+        writeFile(TABLE_ID, 100);
+        stopWorkers(listReplicas(TABLE_ID));
+        commitChanges(new CatalogChange.DropRelation(TABLE_ID));
+        commitChanges(planCreation(getCatalog(), 2, "a"));
+
+        assertThat(countCopies(writeFile(2, 100))).isEqualTo(3);
     }
 
     @ParameterizedTest(name = "hasSnapshot={0}, isDropped={1}")
@@ -242,6 +259,43 @@ final class HistoryFilesTest {
         assertThat(getCatalog().history().tables().get(TABLE_ID).epochs()).hasSize(2);
     }
 
+    @Test
+    void measuresRetentionWithoutTheForwardStepsOfAllClocks() {
+        startCluster(3);
+        commitChanges(new CatalogChange.SetHistoryRetention(TABLE_ID, 60_000));
+        writeHistory(TABLE_ID, 1, 100);
+
+        stepClocks(Duration.ofDays(2));
+        fixture.advanceTime(20_000);
+        stepClocks(Duration.ofMinutes(5));
+        writeHistory(TABLE_ID, 1, 10);
+        fixture.advanceTime(35_000);
+        assertThat(getHistoryBytes(TABLE_ID)).isEqualTo(110);
+
+        fixture.advanceTime(10_000);
+        assertThat(getHistoryBytes(TABLE_ID)).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "LK2", withExceptions = AssertionError.class)
+    void readsATimeThatPassedOnceAfterAllClocksReturnedFromAForwardStep() {
+        startCluster(3);
+        stepClocks(Duration.ofDays(1));
+        stepClocks(Duration.ofDays(-1));
+        fixture.advanceTime(10_000);
+        stepClocks(Duration.ZERO);
+
+        assertThat(getCatalog().history().clock().isAmbiguous((fixture.getNowMillis() - 5_000) * 1000))
+                .isFalse();
+    }
+
+    /** Steps the clocks of the leader and of the coordinator, which then commits. */
+    private void stepClocks(Duration step) {
+        fixture.wallClockOffsetMillis += step.toMillis();
+        commitChanges(new CatalogChange.ProposeCommitTime(
+                (fixture.getNowMillis() + fixture.wallClockOffsetMillis) * 1000, 0));
+    }
+
     private void reportShortage(int workerIndex, HistoryExpiry.Resource resource, long freeBytes, int secondCount) {
         Worker worker = getCatalog().getWorker(workerIndex);
         long bootId = worker.identity().bootId();
@@ -297,7 +351,10 @@ final class HistoryFilesTest {
     private static CatalogChange planCreation(Catalog catalog, long tableId, String owner) {
         return catalog.planTableCreation(
                 new TableDefinition(
-                        tableId, new QualifiedName("public", "t" + tableId), List.of(), new Distribution.Unkeyed(1)),
+                        tableId,
+                        new QualifiedName("public", "t" + tableId),
+                        List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
+                        new Distribution.Hashed(List.of(0), 1)),
                 owner);
     }
 

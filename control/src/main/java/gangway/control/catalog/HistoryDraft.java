@@ -94,7 +94,7 @@ final class HistoryDraft {
         List<EarlierNames.Change> changes = EarlierNames.findChanges(old.definition(), definition, timeMicros);
         if (!changes.isEmpty() && catalog.usesRulesOf(2)) {
             history.addNameChanges(changes);
-            history.raiseHorizon(clock.timeMicros() - history.retentionMillis * 1000);
+            history.raiseHorizon(clock.subtractRetention(clock.timeMicros(), history.retentionMillis));
         }
         history.endsEpoch |= old.groupId() != table.groupId()
                 || !old.definition().distribution().equals(definition.distribution());
@@ -292,7 +292,7 @@ final class HistoryDraft {
         }
         history.lastDeletionMicros = timeMicros;
         history.changesFiles = true;
-        history.raiseHorizon(clock.timeMicros() - history.retentionMillis * 1000);
+        history.raiseHorizon(clock.subtractRetention(clock.timeMicros(), history.retentionMillis));
     }
 
     private @Nullable Table findBaseTable(long tableId) {

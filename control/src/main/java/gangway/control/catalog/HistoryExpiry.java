@@ -80,7 +80,10 @@ public final class HistoryExpiry {
                         .computeIfAbsent(history.owner(), _ -> new ArrayList<>())
                         .add(entry.getKey());
                 bytesByOwner.merge(history.owner(), history.byteCount(), Long::sum);
-                expireByTime(entry.getKey(), history, history.computeHorizon(nowMicros));
+                expireByTime(
+                        entry.getKey(),
+                        history,
+                        history.computeHorizon(catalog.history().clock(), nowMicros));
             }
         }
         bytesByOwner.forEach((owner, byteCount) -> {

@@ -23,7 +23,8 @@ public record HistoryPlan(
     public static HistoryPlan create(Catalog catalog, Table table, Set<Long> inputIds, boolean mergesHistory) {
         TableHistory history = catalog.history().getHistory(table);
         Epoch epoch = history.epochs().getLast();
-        long horizonMicros = history.computeHorizon(catalog.history().clock().timeMicros());
+        CommitClock clock = catalog.history().clock();
+        long horizonMicros = history.computeHorizon(clock, clock.timeMicros());
         Map<Long, Long> commitTimes = new TreeMap<>();
         long maxDeletionMicros = mergesHistory ? 0 : history.lastDeletionMicros();
         for (Write write : (mergesHistory ? epoch.deletedRows().writes() : table.writes())

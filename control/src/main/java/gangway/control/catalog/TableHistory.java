@@ -66,8 +66,8 @@ public record TableHistory(
     }
 
     /** Returns the horizon that the retention period allows at {@code nowMicros}. */
-    public long computeHorizon(long nowMicros) {
-        return Math.max(horizonMicros, nowMicros - retentionMillis * 1000);
+    public long computeHorizon(CommitClock clock, long nowMicros) {
+        return Math.max(horizonMicros, clock.subtractRetention(nowMicros, retentionMillis));
     }
 
     public int getOriginalColumnId(int columnId) {

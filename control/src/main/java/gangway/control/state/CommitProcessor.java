@@ -174,7 +174,7 @@ final class CommitProcessor {
         if (proposal != null || (clock.isRunning() && !changes.isEmpty())) {
             changes.removeIf(CatalogChange.ProposeCommitTime.class::isInstance);
             changes.addFirst(new CatalogChange.SetCommitTime(
-                    clock.advance(proposal, context.wallTimeMillis, context.clusterTimeMillis),
+                    clock.advance(proposal, context.wallTimeMillis, context.clusterTimeMillis, context.clusterVersion),
                     context.clusterVersion >= 2 ? context.clusterVersion : 0));
         }
     }

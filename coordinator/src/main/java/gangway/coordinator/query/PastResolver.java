@@ -209,8 +209,11 @@ public record PastResolver(
                             .formatted(definition.name().name()));
         }
         long nowMicros = context.getSession().statementTimeMicros();
-        if (timeMicros < nowMicros - catalog.history().getHistory(table).retentionMillis() * 1000
-                && !catalog.history().hasSnapshotAt(table.getId(), timeMicros)) {
+        long retentionMillis = catalog.history().getHistory(table).retentionMillis();
+        if (timeMicros < catalog.history().clock().subtractRetention(nowMicros, retentionMillis)
+                && !catalog.history().hasSnapshotAt(table.getId(), timeMicros)
+                // Only a commit shows the managers that the clocks have stepped forward.
+                && timeMicros < commitNothing().history().clock().subtractRetention(nowMicros, retentionMillis)) {
             throw PastTables.createError(definition.name(), timeMicros, "that time is before its history_retention");
         }
         if (!catalog.history().hasSnapshotAt(table.getId(), timeMicros)

@@ -24,7 +24,8 @@ final class HistoryTables {
         /** Returns the first time from which reads succeed, or null if none does without a snapshot. */
         @Nullable
         Long findEarliestMicros() {
-            long horizonMicros = history.computeHorizon(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+            long horizonMicros =
+                    history.computeHorizon(histories.clock(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
             return history.epochs().stream()
                     .filter(epoch -> epoch.endMicros() > horizonMicros
                             && histories.clock().isRunning())
