@@ -324,6 +324,7 @@ final class QueryExecution {
             @Nullable QueryStatistics statistics,
             @Nullable WriteResult write,
             boolean isCacheHit) {
+        spool.removeListeners();
         retainResult(grant.ticketId(), grant.attempt(), spool);
         releaseGrant(
                 grant,

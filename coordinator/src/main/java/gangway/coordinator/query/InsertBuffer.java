@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import java.util.HashMap;
+import java.lang.ref.SoftReference;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class InsertBuffer {
     private static final long MAX_BUFFERED_BYTES = 64L << 20;
 
-    private record TableRows(String sql, TableDefinition table, RowChecker checker, BatchBuilder rows) {}
+    private record TableRows(String sql, TableDefinition table, BatchBuilder rows) {}
 
     /** The writers hold all of these rows as objects. */
     private static final long MAX_UPSERT_BYTES = 4L << 20;
@@ -49,6 +51,10 @@ final class InsertBuffer {
     private boolean isAnswered;
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
+
+    /** A checker refers to the catalog version of its first statement, and has vectors that only that statement counts. */
+    private final Map<Long, SoftReference<RowChecker>> checkersByTableId = new HashMap<>();
+
     private final SessionMemory memory;
     private SessionMemory.@Nullable Allocation allocation;
     private long bufferedBytes;
@@ -70,14 +76,23 @@ final class InsertBuffer {
                 _ -> new TableRows(
                         sql,
                         table,
-                        new RowChecker(table, CheckConstraints.compileChecks(table, context), context),
                         new BatchBuilder(table.getColumnTypes())));
-        tableRows.checker().checkRows(batch);
+        getChecker(table, context).checkRows(batch);
         BatchBuilder rows = tableRows.rows();
         bufferedBytes -= rows.getRetainedBytes();
         rows.appendBatch(batch);
         bufferedBytes += rows.getRetainedBytes();
         flushIfFull();
+    }
+
+    private RowChecker getChecker(TableDefinition table, EvaluationContext context) {
+        SoftReference<RowChecker> reference = checkersByTableId.get(table.id());
+        RowChecker checker = reference == null ? null : reference.get();
+        if (checker == null) {
+            checker = new RowChecker(table, CheckConstraints.compileChecks(table, context), context);
+            checkersByTableId.put(table.id(), new SoftReference<>(checker));
+        }
+        return checker;
     }
 
     /**
@@ -173,6 +188,7 @@ final class InsertBuffer {
 
     void discardRows() {
         rowsByTableId.clear();
+        checkersByTableId.clear();
         bufferedBytes = 0;
         upserts = null;
         upsertBytes = 0;

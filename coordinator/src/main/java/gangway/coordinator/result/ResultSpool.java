@@ -73,6 +73,12 @@ public final class ResultSpool implements AutoCloseable {
         pageListener = listener;
     }
 
+    /** Removes both listeners, so that a finished result does not retain its attempt. */
+    public synchronized void removeListeners() {
+        revocationListener = _ -> {};
+        pageListener = (_, _) -> {};
+    }
+
     private void discardPages(SqlError error) {
         revocationListener.accept(error);
         synchronized (this) {
@@ -116,6 +122,10 @@ public final class ResultSpool implements AutoCloseable {
 
     public synchronized long getByteCount() {
         return byteCount;
+    }
+
+    synchronized int getPageCount() {
+        return pages.size();
     }
 
     /** Waits for a page; returns null if the complete result has none. Unless shared, a page can be read only once. */

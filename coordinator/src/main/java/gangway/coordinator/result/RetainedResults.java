@@ -1,5 +1,6 @@
 package gangway.coordinator.result;
 
+import gangway.control.catalog.StateSizes;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import gangway.columnar.SqlException;
@@ -22,13 +23,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results of detached statements and of statements with a request id. Teams share half of
- * the spool's disk quota for them, and the team that holds most loses its results first. Thread-safe.
+ * the spool's disk quota for their rows, and a heap quota for all else. The team that holds most loses its results first. Thread-safe.
  */
 public final class RetainedResults {
     private static final Duration RETENTION = Duration.ofHours(1);
 
     private static final long CHUNK_BYTES = 1 << 20;
     private static final int MAX_RESULT_COUNT = 100_000;
+
+    /** The entry, its spool, their accounts and the path of the file. */
+    private static final long HEAP_BYTES_PER_RESULT = 1200;
+
+    private static final long HEAP_BYTES_PER_PAGE = 48;
 
     /**
      * Identifies a result, all of whose copies have the same pages. A revoked attempt may have finished too, with other
@@ -54,10 +60,11 @@ public final class RetainedResults {
             long expiryMillis,
             List<OutputColumn> columns,
             ResultSpool spool,
-            SharedResource.Account account) {}
+            List<SharedResource.Account> accounts) {}
 
     private final SpoolSpace space;
     private final SharedResource quota;
+    private final SharedResource heapQuota;
 
     /** Oldest first. */
     private final SequencedMap<Key, Entry> entriesByKey = new LinkedHashMap<>();
@@ -67,9 +74,15 @@ public final class RetainedResults {
     /** The ticket ids of the latest erasure. A copy of such a result may still be arriving. */
     private LongPredicate isErased = _ -> false;
 
-    public RetainedResults(SpoolSpace space) {
+    public RetainedResults(SpoolSpace space, long heapBytes) {
         this.space = space;
         quota = new SharedResource(computeLimits());
+        heapQuota = new SharedResource(new SharedResource.Limits(
+                "memory for retained results",
+                SqlState.OUT_OF_MEMORY,
+                heapBytes,
+                heapBytes,
+                "An administrator can increase the coordinator's heap."));
     }
 
     private SharedResource.Limits computeLimits() {
@@ -88,20 +101,30 @@ public final class RetainedResults {
         if (computeLimits().capacityBytes() > quota.getLimits().capacityBytes()) {
             quota.setLimits(computeLimits());
         }
-        long capacityBytes = quota.getLimits().capacityBytes();
-        long byteCount = Math.clamp(spool.getByteCount(), capacityBytes / MAX_RESULT_COUNT, capacityBytes);
-        SharedResource.Account account = quota.openAccount(new ResourceOwner(spool.getTeam(), _ -> dropResult(key)));
-        Set<Key> ownKeys = keysByTeam.get(spool.getTeam());
-        // A team's latest result is kept even beyond this quota, since the spool's own quota bounds it.
-        while (!account.tryReserveRequired(byteCount) && !ownKeys.isEmpty()) {
-            dropResult(ownKeys.iterator().next());
-        }
+        long heapBytes = HEAP_BYTES_PER_RESULT
+                + HEAP_BYTES_PER_PAGE * spool.getPageCount()
+                + StateSizes.measureValue(new Chunk(spool.getSource(), columns, 0, List.of(), true));
+        ResourceOwner owner = new ResourceOwner(spool.getTeam(), _ -> dropResult(key));
+        List<SharedResource.Account> accounts =
+                List.of(reserveBytes(heapQuota, owner, heapBytes), reserveBytes(quota, owner, spool.getByteCount()));
         spool.addReference();
         spool.setRevocationListener(_ -> dropResult(key));
         spool.evictPages();
-        ownKeys.add(key);
+        keysByTeam.put(spool.getTeam(), key);
         entriesByKey.put(
-                key, new Entry(key, NodeTimer.readClockMillis() + RETENTION.toMillis(), columns, spool, account));
+                key, new Entry(key, NodeTimer.readClockMillis() + RETENTION.toMillis(), columns, spool, accounts));
+    }
+
+    /** Drops the team's oldest results to make room. Its latest result is kept even beyond the quota. */
+    private SharedResource.Account reserveBytes(SharedResource resource, ResourceOwner owner, long byteCount) {
+        long capacityBytes = resource.getLimits().capacityBytes();
+        long chargedBytes = Math.clamp(byteCount, capacityBytes / MAX_RESULT_COUNT, capacityBytes);
+        SharedResource.Account account = resource.openAccount(owner);
+        Set<Key> ownKeys = keysByTeam.get(owner.team());
+        while (!account.tryReserveRequired(chargedBytes) && !ownKeys.isEmpty()) {
+            dropResult(ownKeys.iterator().next());
+        }
+        return account;
     }
 
     /** Drops the results of the finished tickets whose id is in {@code ticketIds}. */
@@ -130,7 +153,7 @@ public final class RetainedResults {
         Entry entry = entriesByKey.remove(key);
         if (entry != null) {
             keysByTeam.remove(entry.spool().getTeam(), key);
-            entry.account().close();
+            entry.accounts().forEach(SharedResource.Account::close);
             entry.spool().close();
         }
     }

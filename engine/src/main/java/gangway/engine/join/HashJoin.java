@@ -216,7 +216,9 @@ public final class HashJoin {
         }
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);
-            new ProbeOperator(layout, builtTable, driver, output).emitBuildRows();
+            ProbeOperator operator = new ProbeOperator(layout, builtTable, driver, output);
+            operator.emitBuildRows();
+            operator.releaseMemory();
             output.finish();
         };
     }

@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.context.ForwardingContext;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
@@ -31,6 +33,7 @@ final class ProbeOperator extends StreamingOperator {
     private final JoinLayout layout;
     private final JoinTable table;
     private final Driver driver;
+    private final MemoryReservation residualMemory;
     private final JoinProjection output;
     private final RowMatcher matcher;
     private @Nullable MatchCache matchCache;
@@ -54,9 +57,18 @@ final class ProbeOperator extends StreamingOperator {
         super(downstream);
         this.layout = layout;
         this.table = table;
-        this.driver = driver;
+        residualMemory = driver.resources().createReservation();
+        this.driver = layout.residual == null ? driver : driver.withContext(new ForwardingContext(driver.context()) {
+            private long totalBytes;
+
+            @Override
+            public void reserveMemory(long byteCount) {
+                totalBytes += byteCount;
+                residualMemory.resize(totalBytes);
+            }
+        });
         output = new JoinProjection(layout, table, outputColumns);
-        matcher = new RowMatcher(layout, table, driver, layout.type.emitsPairs() ? this::emitPairs : null);
+        matcher = new RowMatcher(layout, table, this.driver, layout.type.emitsPairs() ? this::emitPairs : null);
         reusedFlags = new ProbeFlags(layout, Batch.MAX_ROW_COUNT);
     }
 
@@ -89,11 +101,16 @@ final class ProbeOperator extends StreamingOperator {
 
     @Override
     public void finish() {
+        releaseMemory();
+        super.finish();
+    }
+
+    void releaseMemory() {
+        residualMemory.release();
         releaseMatchCache();
         if (rules != null) {
             rules.releaseMemory();
         }
-        super.finish();
     }
 
     /** Emits the matching pairs, and adds what it learns about the probe rows to {@code flags}. */

@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import gangway.expression.evaluation.ExpressionAccount;
+import java.util.List;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DictionaryVector;
@@ -38,6 +40,7 @@ final class RowMatcher {
     private @Nullable CandidateFinder candidateFinder;
     private final PeriodIndex.@Nullable Finder periodFinder;
     private final @Nullable Filter residual;
+    private final ExpressionAccount residualAccount;
     private final JoinProjection residualInput;
 
     /** The probe rows whose key is in the table. */
@@ -66,6 +69,7 @@ final class RowMatcher {
                     .filter(column -> column < layout.probeTypes.size())
                     .toArray();
         }
+        residualAccount = new ExpressionAccount(condition == null ? List.of() : List.of(condition), driver.context());
         residual = condition == null ? null : Filter.compile(condition, driver.context());
         residualInput = new JoinProjection(layout, table, columns);
     }
@@ -280,6 +284,7 @@ final class RowMatcher {
         ProbeRows rows = candidateRows;
         int count = candidateCount;
         if (residual != null && count > 0) {
+            residualAccount.reserveRows(count);
             RowSelection accepted = residual.selectRows(residualInput.projectPairs(rows, matches, count));
             probeRows = Buffers.ensureCapacity(probeRows, count);
             accepted.gatherInts(rows.indexes(), probeRows);

@@ -116,6 +116,7 @@ final class SpilledJoin {
             }
         }
         operator.emitBuildRows();
+        operator.releaseMemory();
         chunk.memory.release();
     }
 }

@@ -1,5 +1,7 @@
 package gangway.plan.node;
 
+import gangway.expression.evaluation.ExpressionAccount;
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.LongVector;
@@ -18,11 +20,13 @@ public final class RowChecker {
 
     private final TableDefinition table;
     private final List<Check> checks;
+    private final ExpressionAccount account;
     private final List<Evaluator> evaluators;
 
     public RowChecker(TableDefinition table, List<Check> checks, EvaluationContext context) {
         this.table = table;
         this.checks = checks;
+        account = new ExpressionAccount(Lists.transform(checks, Check::condition), context);
         evaluators = checks.stream()
                 .map(check -> Evaluator.compile(check.condition(), context))
                 .toList();
@@ -31,14 +35,12 @@ public final class RowChecker {
     /** Throws 23502 or 23514 for an invalid row of {@code rows}, which start with the table's columns. */
     public void checkRows(Batch rows) {
         table.checkNotNullConstraints(rows);
-        if (rows.rowCount() > Batch.MAX_ROW_COUNT && !checks.isEmpty()) {
-            for (int start = 0; start < rows.rowCount(); start += Batch.MAX_ROW_COUNT) {
-                BatchBuilder part = new BatchBuilder(table.getColumnTypes());
-                part.appendRange(rows, start, Math.min(Batch.MAX_ROW_COUNT, rows.rowCount() - start));
-                checkRows(part.build());
-            }
-            return;
+        if (!checks.isEmpty()) {
+            account.evaluateInParts(rows, table.getColumnTypes(), this::checkConditions);
         }
+    }
+
+    private void checkConditions(Batch rows) {
         for (int checkIndex = 0; checkIndex < checks.size(); checkIndex++) {
             LongVector results = (LongVector) evaluators.get(checkIndex).evaluate(rows);
             for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {

@@ -1,5 +1,7 @@
 package gangway.worker.task;
 
+import gangway.expression.evaluation.ExpressionAccount;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -85,6 +87,7 @@ final class RowChangeApplier {
     private final boolean isBatch;
     private final boolean looksUpEnforcedKeys;
     private final int[] shardColumns;
+    private final ExpressionAccount expressionAccount;
     private final List<CompiledChange> changes;
     private final List<Lookup> lookups;
     private final List<OtherKey> otherKeys = new ArrayList<>();
@@ -119,6 +122,11 @@ final class RowChangeApplier {
         shardColumns = getColumnIndexes(
                 table.getShardCount() == 1 ? List.of() : table.distribution().listShardColumnIds());
         List<RowChange> rowChanges = query.getPlan().writeRules().changes();
+        expressionAccount = new ExpressionAccount(
+                rowChanges.stream()
+                        .flatMap(change -> Stream.concat(Stream.of(change.condition()), change.newValues().stream()))
+                        .toList(),
+                context);
         changes = rowChanges.stream()
                 .map(change -> new CompiledChange(
                         change.kind(),
@@ -300,7 +308,8 @@ final class RowChangeApplier {
 
     private void applyPendingMatches() {
         CompiledChange change = changes.get(pendingChangeIndex);
-        for (List<Match> matches : Lists.partition(List.copyOf(pendingMatches.values()), Batch.MAX_ROW_COUNT)) {
+        int rowLimit = expressionAccount.reserveBatches(pendingMatches.size());
+        for (List<Match> matches : Lists.partition(List.copyOf(pendingMatches.values()), rowLimit)) {
             Batch pairs = createPairs(matches);
             LongVector conditions = (LongVector) change.condition().evaluate(pairs);
             List<Match> selected = IntStream.range(0, matches.size())
@@ -404,7 +413,7 @@ final class RowChangeApplier {
 
     private void emitAffectedRows() {
         for (List<List<@Nullable Object>> rows : Lists.partition(affectedRows, Batch.MAX_ROW_COUNT)) {
-            writer.returnRows(buildWithLong(rows));
+            writer.returnRows(buildWithLong(rows), listTypesWithLong());
         }
         affectedRows.clear();
     }
@@ -458,8 +467,11 @@ final class RowChangeApplier {
 
     /** Builds rows that have the columns of the table and then a bigint. */
     private Batch buildWithLong(List<List<@Nullable Object>> rows) {
-        return Batch.fromRows(
-                ImmutableList.copyOf(Iterables.concat(table.getColumnTypes(), List.of(DataType.BIGINT))), rows);
+        return Batch.fromRows(listTypesWithLong(), rows);
+    }
+
+    private List<DataType> listTypesWithLong() {
+        return ImmutableList.copyOf(Iterables.concat(table.getColumnTypes(), List.of(DataType.BIGINT)));
     }
 
     private int[] getColumnIndexes(List<Integer> columnIds) {

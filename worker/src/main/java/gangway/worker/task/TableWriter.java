@@ -1,5 +1,9 @@
 package gangway.worker.task;
 
+import gangway.expression.evaluation.ExpressionAccount;
+import gangway.expression.EvaluationContext;
+import gangway.engine.context.ForwardingContext;
+import gangway.columnar.DataType;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -66,6 +70,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final RowChecker rowChecker;
     private final List<UniqueKeyChecker> keyCheckers;
     private final @Nullable RowChangeApplier changes;
+    private final ExpressionAccount returnedValuesAccount;
     private final @Nullable Evaluator returnedValues;
     private final BatchSink output;
     private final DriverThread driver;
@@ -129,9 +134,16 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 .toList();
         insertedRows = new BatchBuilder(node.input().getOutputTypes());
         rowOffsetsByShard = new int[node.table().getShardCount() + 1];
+        EvaluationContext context = new ForwardingContext(driver) {
+            @Override
+            public void reserveMemory(long byteCount) {
+                fixedBytes += byteCount;
+                reserveFixedMemory();
+            }
+        };
         // A check may depend on the time or the time zone, and a backup must be restored whole.
         rowChecker = new RowChecker(
-                node.table(), isRestore ? List.of() : query.getPlan().checks(), driver);
+                node.table(), isRestore ? List.of() : query.getPlan().checks(), context);
         StoredRows storedRows = new StoredRows(services.store(), node.table(), replicasByShard, checkpoint);
         keyCheckers = node.readsTable()
                 ? node.table().listEnforcedKeys().stream()
@@ -139,8 +151,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
                         .toList()
                 : List.of();
         WriteRules rules = query.getPlan().writeRules();
-        returnedValues = rules.returnedValues().isEmpty() ? null : Evaluator.compileAll(rules.returnedValues(), driver);
-        changes = rules.changes().isEmpty() ? null : new RowChangeApplier(node, this, storedRows, query, driver);
+        returnedValuesAccount = new ExpressionAccount(rules.returnedValues(), context);
+        returnedValues = rules.returnedValues().isEmpty() ? null : Evaluator.compileAll(rules.returnedValues(), context);
+        changes = rules.changes().isEmpty() ? null : new RowChangeApplier(node, this, storedRows, query, context);
     }
 
     /** Starts a compaction's segment for each shard of {@code scan}, with the deletions that the scan can't apply. */
@@ -178,13 +191,15 @@ final class TableWriter implements BatchSink, AutoCloseable {
             checkRows(rows);
         }
         addRows(rows);
-        returnRows(
-                node.operation() == PlanNode.TableWrite.Operation.DELETE
-                        ? new Batch(
-                                batch.rowCount(),
-                                Arrays.copyOfRange(
-                                        batch.columns(), ColumnDefinition.ROW_ID.size(), batch.columns().length))
-                        : rows);
+        if (returnsRows()) {
+            List<DataType> types = node.input().getOutputTypes();
+            int startColumn = node.operation() == PlanNode.TableWrite.Operation.DELETE ? ColumnDefinition.ROW_ID.size() : 0;
+            returnRows(
+                    node.operation() == PlanNode.TableWrite.Operation.DELETE
+                            ? new Batch(batch.rowCount(), Arrays.copyOfRange(batch.columns(), startColumn, batch.columns().length))
+                            : rows,
+                    types.subList(startColumn, types.size()));
+        }
     }
 
     void checkRows(Batch rows) {
@@ -203,9 +218,11 @@ final class TableWriter implements BatchSink, AutoCloseable {
     }
 
     /** Emits the {@link WriteRules#returnedValues} of {@code rows}, if there are any. */
-    void returnRows(Batch rows) {
-        if (returnedValues != null && rows.rowCount() > 0) {
-            output.writeBatch(Partitioning.NO_WORKER, returnedValues.evaluateAll(rows));
+    void returnRows(Batch rows, List<DataType> types) {
+        Evaluator values = returnedValues;
+        if (values != null && rows.rowCount() > 0) {
+            returnedValuesAccount.evaluateInParts(
+                    rows, types, part -> output.writeBatch(Partitioning.NO_WORKER, values.evaluateAll(part)));
         }
     }
 
@@ -386,12 +403,16 @@ final class TableWriter implements BatchSink, AutoCloseable {
             }
         }
         reservedBytes = Math.max(reservedBytes, getRequiredBytes());
+        reserveFixedMemory();
+        checkpoint.run();
+    }
+
+    private void reserveFixedMemory() {
         long missingBytes = getUnreservedFixedBytes();
         if (missingBytes > 0) {
             query.getMemoryQuota().reserve(missingBytes);
             reservedFixedBytes += missingBytes;
         }
-        checkpoint.run();
     }
 
     /** Leaves a margin, because the writer keeps its memory while the query's other operators still start new steps. */
