@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens a snapshot of each catalog version, on a coordinator with a heap of 256 MiB. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -113,22 +112,26 @@ final class SnapshotMemoryTest {
         }
     }
 
-    /** Each of the three intervals between the snapshots adds 32 MB of history. */
+    /** Each snapshot retains up to 64 MiB of history that the managers have since removed, and no team has over four. */
     @Test
-    @ExpectedToFail("EH1")
-    void countsTheFirstFourVersionsOfATeam() throws Exception {
+    void endsSnapshotsOfTheTeamThatRetainsMost() throws Exception {
         try (TestCluster cluster = startCluster()) {
             cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
-            openSnapshot(cluster, "reports");
+            openSnapshot(cluster, "sales");
+            for (int index = 0; index < 4; index++) {
+                mergeIntoNewTables(cluster, "target_" + index, 7);
+                openSnapshot(cluster, "reports");
+            }
+            mergeIntoNewTables(cluster, "target", 7);
 
+            executeSql(readers.getFirst(), "SELECT count(*) FROM settings");
             assertThatExceptionOfType(SQLException.class)
                     .isThrownBy(() -> {
-                        for (int index = 0; index < 3; index++) {
-                            mergeIntoNewTables(cluster, "target_" + index, 4);
-                            openSnapshot(cluster, "reports");
+                        for (Connection reader : readers) {
+                            executeSql(reader, "SELECT count(*) FROM settings");
                         }
                     })
-                    .withMessageContaining("team \"reports\" has too many snapshots");
+                    .withMessageContaining("snapshots of team \"reports\" retain");
         } finally {
             closeReaders();
         }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code MERGE}s beside open snapshots, with more keys in all than the coordinator's heap can hold. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -25,16 +24,12 @@ final class WriteHistoryHeapTest {
     }
 
     @Test
-    @ExpectedToFail("DH1")
     void mergesIntoManyTablesBesideATransactionOfEachVersion() throws Exception {
         mergeBesideSnapshots(TABLE_COUNT, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM staged");
     }
 
     /** Counts the versions instead of filling the heap, which takes about 90 versions of a wide table per 64 MiB. */
     @Test
-    @ExpectedToFail(
-            value = "DH1: a cursor WITH HOLD retains its catalog version",
-            withExceptions = AssertionError.class)
     void heldCursorsReleaseTheirCatalogVersions() throws Exception {
         int cursorCount = 40;
         try (TestCluster cluster = TestCluster.start("--managers=1", "--coordinators=1", "--workers=1");
@@ -47,8 +42,16 @@ final class WriteHistoryHeapTest {
             }
 
             assertThat(cluster.countLiveObjects("coordinator-0", Catalog.class.getName()))
-                    .isLessThan(cursorCount);
+                    .isLessThan(cursorCount / 2);
         }
+    }
+
+    /** The first insert is stored, and the second is buffered. */
+    @Test
+    void mergesIntoManyTablesBesideTransactionsWithChanges() throws Exception {
+        mergeBesideSnapshots(
+                TABLE_COUNT,
+                "BEGIN; INSERT INTO notes SELECT k FROM staged WHERE k = 1; SELECT count(*) FROM notes; INSERT INTO notes VALUES (2)");
     }
 
     /** The last statement replaces the query's portal. */
@@ -73,7 +76,8 @@ final class WriteHistoryHeapTest {
             cluster.executeSql(
                     "CREATE TEAM reports",
                     "CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i",
-                    "GRANT SELECT ON staged TO reports");
+                    "CREATE TABLE notes (k bigint CHECK (k::text <> ''))",
+                    "GRANT SELECT, INSERT ON staged, notes TO reports");
             for (int index = 0; index < TABLE_COUNT; index++) {
                 if (index < sessionCount) {
                     readers.add(cluster.openConnection(0, "reports"));

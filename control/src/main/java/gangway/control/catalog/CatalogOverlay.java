@@ -1,5 +1,6 @@
 package gangway.control.catalog;
 
+import java.lang.ref.SoftReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +18,20 @@ public final class CatalogOverlay {
         }
     }
 
-    private volatile @Nullable Result previousResult;
+    /** The reference is soft, so that idle transactions cannot fill the heap with versions. */
+    private volatile SoftReference<@Nullable Result> previousResult = new SoftReference<>(null);
 
     /** Returns the same as {@link Catalog#applyChanges}. */
     public Catalog applyChanges(Catalog base, List<CatalogChange> changes) {
         if (changes.isEmpty()) {
             return base;
         }
-        Result previous = previousResult;
+        Result previous = previousResult.get();
         Result start =
                 previous != null && previous.isPrefixOf(base, changes) ? previous : new Result(base, List.of(), base);
         Catalog catalog = start.catalog()
                 .applyChanges(changes.subList(start.changes().size(), changes.size()), base.version() + 1);
-        previousResult = new Result(base, List.copyOf(changes), catalog);
+        previousResult = new SoftReference<>(new Result(base, List.copyOf(changes), catalog));
         return catalog;
     }
 }

@@ -50,7 +50,7 @@ public final class StateSizes {
     }
 
     /** {@code getters} read the components that are references, and {@code gatedGetters} the primitives of later cluster versions. */
-    private record Layout(long byteCount, MethodHandle[] getters, MethodHandle[] gatedGetters) {
+    record Layout(long byteCount, MethodHandle[] getters, MethodHandle[] gatedGetters) {
         long measureGatedPrimitives(Record value) {
             long gatedBytes = 0;
             for (MethodHandle getter : gatedGetters) {
@@ -125,6 +125,10 @@ public final class StateSizes {
             return changeBytes[0] + measureContainer(second) - measureContainer(first);
         }
         return measureValue(after) - measureValue(before);
+    }
+
+    static Layout getLayout(Record value) {
+        return LAYOUTS.get(value.getClass());
     }
 
     private static long measureRecord(Record value) {

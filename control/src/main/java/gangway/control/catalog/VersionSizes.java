@@ -1,60 +1,83 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.Sets;
-import java.util.Collection;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Estimates the heap that two catalog versions do not share. */
+/**
+ * Estimates the heap that two catalog versions do not share. Like {@link StateSizes}, it follows the record structure, so it
+ * includes every component. It compares references, so its cost follows the changes between the versions.
+ */
+@SuppressWarnings("ReferenceEquality")
 public final class VersionSizes {
-    private static final int BYTES_PER_TABLE = 1024;
-    private static final int BYTES_PER_COLUMN_STATISTICS = 450;
-    private static final int BYTES_PER_KEY_SUMMARY = 110;
-    private static final int BYTES_PER_WRITE_REFERENCE = 4;
+    /** A measure of {@link StateSizes} includes two encoded copies, and is two to three times the size of the objects. */
+    private static final int MEASURE_TO_HEAP_RATIO = 2;
+
+    /** A replaced element of a persistent collection also retains a path of its tree. */
+    private static final int REPLACED_ENTRY_BYTES = 200;
+
+    private static final int REFERENCE_BYTES = 4;
 
     private VersionSizes() {}
 
-    /**
-     * Counts, for each table of {@code earlier} that was written before {@code later}, its replaced statistics and list of
-     * writes. Also counts the history that was added between the versions.
-     */
+    /** Returns the bytes of {@code earlier} that {@code later} does not refer to. */
     public static long estimateUnsharedBytes(Catalog earlier, Catalog later) {
-        long byteCount = 0;
-        for (long tableId : listChangedTableIds(earlier, later)) {
-            Table before = earlier.tables().get(tableId);
-            Table after = later.tables().get(tableId);
-            if (before != null && (after == null || !before.writes().equals(after.writes()))) {
-                byteCount += BYTES_PER_TABLE
-                        + (long) BYTES_PER_COLUMN_STATISTICS
-                                * before.statistics().size()
-                        + (long) BYTES_PER_WRITE_REFERENCE
-                                * before.writes().getContents().writes().size();
-            }
-            if (after != null) {
-                byteCount += estimateHistoryBytes(after.history(), earlier.version());
-            }
-        }
-        return byteCount;
+        return estimateValue(earlier, later);
     }
 
-    private static Collection<Long> listChangedTableIds(Catalog earlier, Catalog later) {
-        if (!later.retainsChangesAfter(earlier.version())) {
-            return Sets.union(earlier.tables().keySet(), later.tables().keySet());
+    private static long estimateValue(@Nullable Object before, @Nullable Object after) {
+        if (before == after || before == null) {
+            return 0;
         }
-        return later.tableChanges().listChangesAfter(earlier.version()).stream()
-                .map(ChangeQueue.Change::tableId)
-                .distinct()
-                .toList();
+        long byteCount = before instanceof Table table
+                ? table.history()
+                        .removeSharedCommits(after instanceof Table later ? later.history() : WriteHistory.EMPTY)
+                        .estimateHeapBytes(table.definition().getShardCount())
+                : 0;
+        if (before instanceof WriteHistory) {
+            return 0;
+        } else if (before instanceof Record first && after != null && first.getClass() == after.getClass()) {
+            byteCount += StateSizes.getLayout(first).byteCount() / MEASURE_TO_HEAP_RATIO;
+            for (MethodHandle getter : StateSizes.getLayout(first).getters()) {
+                byteCount += estimateValue(StateSizes.readComponent(getter, first), StateSizes.readComponent(getter, after));
+            }
+            return byteCount;
+        } else if (before instanceof WriteSet first && after instanceof WriteSet second) {
+            return estimateValue(first.getContents(), second.getContents());
+        } else if (before instanceof List<?> first && after instanceof List<?> second) {
+            return estimateList(first, second);
+        }
+        long[] entryBytes = {0};
+        if (before instanceof Map<?, ?> first && after instanceof Map<?, ?> second) {
+            CollectionDifferences.compareMaps(
+                    first,
+                    second,
+                    (_, oldValue, newValue, _) -> entryBytes[0] += REPLACED_ENTRY_BYTES + estimateValue(oldValue, newValue));
+            return entryBytes[0];
+        } else if (before instanceof Set<?> first && after instanceof Set<?> second) {
+            CollectionDifferences.compareSets(
+                    first, second, (element, countChange) -> entryBytes[0] += countChange < 0 ? estimateValue(element, null) : 0);
+            return entryBytes[0];
+        }
+        return byteCount + StateSizes.measureValue(before) / MEASURE_TO_HEAP_RATIO;
     }
 
-    private static long estimateHistoryBytes(WriteHistory history, long afterVersion) {
-        long byteCount = 0;
-        for (WriteHistory.Deletion deletion : history.listDeletionsAfter(afterVersion)) {
-            byteCount += deletion.estimateBytes();
+    /** An element that {@code after} lacks is compared with the one that has its index. */
+    private static long estimateList(List<?> before, List<?> after) {
+        int startIndex = 0;
+        while (startIndex < Math.min(before.size(), after.size()) && before.get(startIndex) == after.get(startIndex)) {
+            startIndex++;
         }
-        for (WriteHistory.Insertion insertion : history.listInsertionsAfter(afterVersion)) {
-            KeyHashes keys = insertion.mergeKeys();
-            byteCount +=
-                    (long) BYTES_PER_KEY_SUMMARY * insertion.keysByColumnId().size()
-                            + (keys == null ? 0 : (long) Long.BYTES * keys.hashes().length);
+        Set<Object> laterElements = Sets.newIdentityHashSet();
+        laterElements.addAll(after.subList(startIndex, after.size()));
+        long byteCount = (long) REFERENCE_BYTES * before.size();
+        for (int index = startIndex; index < before.size(); index++) {
+            if (!laterElements.contains(before.get(index))) {
+                byteCount += estimateValue(before.get(index), index < after.size() ? after.get(index) : null);
+            }
         }
         return byteCount;
     }

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -121,6 +123,21 @@ public record WriteHistory(
                     + (keys == null ? 0 : (long) Long.BYTES * keys.hashes().length);
         }
         return byteCount;
+    }
+
+    /** Returns the commits that {@code later} has removed or replaced. It visits no deletion that both have. */
+    WriteHistory removeSharedCommits(WriteHistory later) {
+        long firstSharedVersion = later.deletions.isEmpty() ? Long.MAX_VALUE : later.deletions.getFirst().commitVersion();
+        List<Deletion> removedDeletions = deletions.stream()
+                .takeWhile(deletion -> deletion.commitVersion() < firstSharedVersion)
+                .toList();
+        Set<Insertion> laterInsertions = Sets.newIdentityHashSet();
+        laterInsertions.addAll(later.insertions);
+        return new WriteHistory(
+                completeAfterVersion,
+                removedDeletions,
+                removedDeletions.stream().mapToLong(Deletion::estimateBytes).sum(),
+                insertions.stream().filter(insertion -> !laterInsertions.contains(insertion)).toList());
     }
 
     List<Deletion> listDeletionsAfter(long version) {

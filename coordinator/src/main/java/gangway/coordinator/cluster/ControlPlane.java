@@ -99,7 +99,6 @@ public final class ControlPlane {
     private final Stopwatch uptime = Stopwatch.createStarted();
     private final AtomicInteger pendingCommitCount = new AtomicInteger();
     private volatile Catalog catalog = Catalog.INITIAL;
-    private volatile long lastAnalyzeVersion;
     private volatile long leaderHeardAtMillis = NodeTimer.readClockMillis();
     private final AtomicLong leaderTerm = new AtomicLong();
     private volatile long leaderChangedAtMillis = NodeTimer.readClockMillis();
@@ -133,11 +132,6 @@ public final class ControlPlane {
 
     public DroppedRelations getDroppedRelations() {
         return droppedRelations;
-    }
-
-    /** Returns the catalog version of the latest {@code ANALYZE} that this replica has applied, or 0. */
-    public long getLastAnalyzeVersion() {
-        return lastAnalyzeVersion;
     }
 
     /** See {@link CoordinatorController#getEpochId}. The handler of an effect gets the epoch of that effect. */
@@ -414,9 +408,6 @@ public final class ControlPlane {
             case CoordinatorEffect.ChangesCommitted(List<CatalogChange> changes) -> {
                 pinsByRequestId.values().forEach(pin -> pin.trackChanges(changes));
                 droppedRelations.trackChanges(catalog, changes);
-                if (changes.stream().anyMatch(CatalogChange.SetStatistics.class::isInstance)) {
-                    lastAnalyzeVersion = catalog.version() + 1;
-                }
             }
             case CoordinatorEffect.SnapshotsLost() -> {
                 resumeRenewals();

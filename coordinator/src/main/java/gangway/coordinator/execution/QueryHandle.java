@@ -58,7 +58,9 @@ public final class QueryHandle implements AutoCloseable {
 
     private final ControlPlane controlPlane;
 
-    private final Consumer<SqlError> canceller;
+    /** Replaced at the end, so that an open cursor does not retain its execution, with the plan and the catalog version. */
+    private volatile Consumer<SqlError> canceller;
+
     private final CompletableFuture<Long> ticketId = new CompletableFuture<>();
     /** Wakes the waiting thread directly. {@code notify} would wake a virtual thread through a further JDK thread. */
     private final Semaphore changes = new Semaphore(0);
@@ -68,6 +70,7 @@ public final class QueryHandle implements AutoCloseable {
     private @Nullable QueryStatistics statistics;
     private @Nullable WriteResult write;
     private @Nullable SqlError failure;
+    private boolean keepsStatistics = true;
     private boolean isEnded;
     private boolean isClosed;
     private volatile boolean isJoined;
@@ -140,6 +143,12 @@ public final class QueryHandle implements AutoCloseable {
         return statistics;
     }
 
+    /** Frees the measurements, which refer to the catalog version, now or when they arrive. */
+    public synchronized void discardStatistics() {
+        keepsStatistics = false;
+        statistics = null;
+    }
+
     /** Returns the tables of the latest plan. If {@link #isJoined}, the statement read another version. */
     public ReadSet getReadSet() {
         return readSet;
@@ -197,8 +206,9 @@ public final class QueryHandle implements AutoCloseable {
     void publishSuccess(
             ResultSpool result, @Nullable QueryStatistics measurements, @Nullable WriteResult pendingWrite) {
         synchronized (this) {
-            statistics = measurements;
+            statistics = keepsStatistics ? measurements : null;
             write = pendingWrite;
+            canceller = _ -> {};
             isEnded = true;
             result.markComplete();
             spool = result;
@@ -211,9 +221,11 @@ public final class QueryHandle implements AutoCloseable {
         ticketId.completeExceptionally(new SqlException(error));
         synchronized (this) {
             failure = error;
+            canceller = _ -> {};
             isEnded = true;
             if (spool != null) {
                 spool.markFailed(error);
+                spool.removeListeners();
             }
         }
         releaseResources();

@@ -139,7 +139,7 @@ public final class ExplainStatement {
         TicketClient.SubmittedQuery submitted = tickets.submitMeasuredQuery(invocation);
         try (QueryHandle handle = submitted.handle()) {
             long rowCount = target == null
-                    ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
+                    ? tickets.awaitMeasuredRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
                     : tickets.awaitWrite(handle, invocation.query().listWritePrivileges());
             queries.recordUnplannedTables(submitted);
             QueryStatistics statistics = requireNonNull(handle.getStatistics());

@@ -284,6 +284,12 @@ final class TicketClient {
 
     /** Waits until the first rows can be read. The stream owns {@code handle}, which is closed on failure. */
     RowStream awaitRows(QueryHandle handle) {
+        handle.discardStatistics();
+        return awaitMeasuredRows(handle);
+    }
+
+    /** Like {@link #awaitRows}, but {@code handle} keeps its statistics. */
+    RowStream awaitMeasuredRows(QueryHandle handle) {
         try {
             handle.awaitResult(this::sendQueueNotice);
         } catch (RuntimeException exception) {

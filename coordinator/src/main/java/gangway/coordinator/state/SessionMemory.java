@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import gangway.control.catalog.Catalog;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -115,8 +116,9 @@ public final class SessionMemory implements AutoCloseable {
         return resources.localQueries();
     }
 
-    SnapshotMemory getSnapshotMemory() {
-        return resources.snapshots();
+    /** See {@link SnapshotMemory#reserveVersion}. */
+    SnapshotMemory.Reservation reserveVersion(String team, Catalog catalog, Supplier<Catalog> latestCatalog) {
+        return resources.snapshots().reserveVersion(team, catalog, latestCatalog, terminator);
     }
 
     /** Frees all allocations. */

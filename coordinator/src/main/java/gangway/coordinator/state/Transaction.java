@@ -88,7 +88,7 @@ public final class Transaction {
         allocation = memory.openAllocation();
         changes = new ChangeList(controlPlane);
         catalogs = new TransactionCatalog(
-                controlPlane, cancellation, memory.getSnapshotMemory(), changes, this::isSingleStatement);
+                controlPlane, cancellation, memory, changes, this::isSingleStatement);
         committer = new TransactionCommitter(controlPlane, verifier, cancellation);
         startNextTransaction();
     }
@@ -247,11 +247,9 @@ public final class Transaction {
         return catalogs.getCatalog();
     }
 
-    /** Drops the cached result of {@link #getCatalog} unless there are changes, so that an idle session retains no version. */
+    /** Releases the cached result of {@link #getCatalog}, so that an idle session retains no version. */
     public void releaseCachedCatalog() {
-        if (!hasChanges()) {
-            catalogs.releaseCache();
-        }
+        catalogs.releaseCache();
     }
 
     /** Validates {@code change} against the catalog that {@link #getCatalog} returned last, and adds it. */

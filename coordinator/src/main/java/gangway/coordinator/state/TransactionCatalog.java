@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import java.lang.ref.SoftReference;
 import static java.util.Objects.requireNonNullElseGet;
 
 import gangway.control.catalog.Catalog;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog that a transaction sees: its changes on top of its snapshot, or of the latest version. */
 final class TransactionCatalog {
+    private record CachedOverlay(Catalog overlay, Catalog base) {}
+
     private final ControlPlane controlPlane;
     private final Cancellation cancellation;
-    private final SnapshotMemory snapshotMemory;
+    private final SessionMemory memory;
     private final ChangeList changes;
     private final BooleanSupplier isSingleStatement;
 
@@ -35,15 +38,18 @@ final class TransactionCatalog {
 
     private long overlayReplicaVersion;
 
+    /** Holds the cache of a transaction with changes between requests, while the heap has room for it. */
+    private @Nullable SoftReference<CachedOverlay> releasedCache;
+
     TransactionCatalog(
             ControlPlane controlPlane,
             Cancellation cancellation,
-            SnapshotMemory snapshotMemory,
+            SessionMemory memory,
             ChangeList changes,
             BooleanSupplier isSingleStatement) {
         this.controlPlane = controlPlane;
         this.cancellation = cancellation;
-        this.snapshotMemory = snapshotMemory;
+        this.memory = memory;
         this.changes = changes;
         this.isSingleStatement = isSingleStatement;
     }
@@ -62,6 +68,12 @@ final class TransactionCatalog {
         Catalog replica = requireNonNullElseGet(fixedReplica, controlPlane::getCatalog);
         if (snapshot != null) {
             snapshot.pin().checkHeld();
+        }
+        CachedOverlay released = releasedCache == null ? null : releasedCache.get();
+        releasedCache = null;
+        if (released != null) {
+            overlay = released.overlay();
+            overlayBase = released.base();
         }
         if (overlay == null || overlayReplicaVersion != replica.version()) {
             TransactionView view = captureView();
@@ -96,17 +108,22 @@ final class TransactionCatalog {
 
     /** Must follow any other change of the list. */
     void invalidateCache() {
+        releasedCache = null;
         overlay = null;
     }
 
-    /** Drops every reference to a version other than the snapshot. */
+    /** Drops every strong reference to a version other than the snapshot. */
     void releaseCache() {
+        if (overlay != null && overlayBase != null && !changes.isEmpty()) {
+            releasedCache = new SoftReference<>(new CachedOverlay(overlay, overlayBase));
+        }
         overlay = null;
         overlayBase = null;
     }
 
     /** Prepares for the next transaction. The snapshot must be closed. */
     void clear() {
+        invalidateCache();
         releaseCache();
         catalogOverlay = new CatalogOverlay();
     }
@@ -142,7 +159,7 @@ final class TransactionCatalog {
         return TransactionSnapshot.takeSnapshot(
                 controlPlane,
                 cancellation,
-                snapshotMemory,
+                memory,
                 teamName,
                 (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis());
     }

@@ -12,14 +12,14 @@ record TransactionSnapshot(SnapshotPin pin, SnapshotMemory.Reservation reservati
     static TransactionSnapshot takeSnapshot(
             ControlPlane controlPlane,
             Cancellation cancellation,
-            SnapshotMemory memory,
+            SessionMemory memory,
             String team,
             long maxDurationMillis) {
         SnapshotPin pin = controlPlane.pinSnapshot();
         SnapshotMemory.Reservation reservation;
         try {
             Catalog catalog = cancellation.awaitFuture(pin.getCatalog());
-            reservation = memory.reserveVersion(team, catalog, controlPlane.getLastAnalyzeVersion());
+            reservation = memory.reserveVersion(team, catalog, controlPlane::getCatalog);
         } catch (RuntimeException | Error exception) {
             pin.close();
             throw exception;
