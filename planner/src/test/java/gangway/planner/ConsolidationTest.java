@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConsolidationTest {
     private static final String WINDOW_QUERY = """
@@ -97,9 +96,6 @@ class ConsolidationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The buffers of expressions cannot spill, and the planner does not count them",
-            withExceptions = AssertionError.class)
     void keepsShuffleAroundVeryWideExpression() {
         String terms =
                 IntStream.range(0, 200).mapToObj(index -> "gap % 1" + index).collect(Collectors.joining(", "));

@@ -1,5 +1,6 @@
 package gangway.planner.scheduling;
 
+import gangway.expression.evaluation.ExpressionSize;
 import com.google.common.primitives.Ints;
 import gangway.expression.AggregateFunction;
 import gangway.plan.Partitioning;
@@ -35,6 +36,8 @@ final class PlanConsolidator {
     private static final double MAX_TRANSFER_FRACTION = 0.6;
 
     private static final double MAX_REMOTE_ROW_FRACTION = 0.5;
+
+    private static final long MAX_EXPRESSION_BYTES = 4 << 20;
 
     /** The greatest work for each core of the chosen worker. A query may outlast the load that justified it. */
     private static final double MAX_WORK_PER_CORE = 2 * Costs.MAX_COMBINED_WORK;
@@ -100,7 +103,7 @@ final class PlanConsolidator {
                 movedStageIds.set(stageId);
             }
             if (movedStageIds.get(stageId)) {
-                if (concatenatesValues(root)) {
+                if (concatenatesValues(root) || hasWideExpressions(root)) {
                     return false;
                 }
                 PlanNodes.findNodes(root, TableScan.class)
@@ -116,6 +119,15 @@ final class PlanConsolidator {
                 .flatMap(aggregate -> aggregate.calls().stream())
                 .anyMatch(call -> call.function() == AggregateFunction.STRING_AGG
                         || call.function() == AggregateFunction.ARRAY_AGG);
+    }
+
+    /** The vectors of expressions cannot spill, and fusing adds them to the memory of the other stages' operators. */
+    private static boolean hasWideExpressions(PlanNode root) {
+        return PlanNodes.findNodes(root, PlanNode.class).stream()
+                        .map(node -> ExpressionSize.measureExpressions(PlanNodes.listExpressions(node)))
+                        .mapToLong(size -> size.estimateBytes(size.computeRowLimit()))
+                        .sum()
+                > MAX_EXPRESSION_BYTES;
     }
 
     /** Visits each replica once, since a search for each worker's shards would take quadratic time on a large cluster. */

@@ -1,5 +1,6 @@
 package gangway.worker.replica;
 
+import java.util.Set;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -52,6 +53,12 @@ public final class SegmentLimit {
     private final long maxCount;
     private final Map<Long, String> ownersByTableId = new ConcurrentHashMap<>();
 
+    /**
+     * The tables that only a restore has written. It stages them as one team, and no manifest reports their final owners before the
+     * next full comparison, so their next writer counts as the owner again.
+     */
+    private final Set<Long> restoredTableIds = ConcurrentHashMap.newKeySet();
+
     public SegmentLimit(SegmentStore store, String workerName, long heapBytes) {
         this.store = store;
         this.workerName = workerName;
@@ -96,6 +103,11 @@ public final class SegmentLimit {
         if (origin.kind() == WriteKind.LAYOUT_COPY) {
             checkSpaceForCopy();
         }
+        if (origin.kind() == WriteKind.RESTORE) {
+            restoredTableIds.add(tableId);
+        } else if (origin.kind() != WriteKind.LAYOUT_COPY && restoredTableIds.remove(tableId)) {
+            ownersByTableId.put(tableId, origin.team());
+        }
         String owner = ownersByTableId.computeIfAbsent(tableId, _ -> origin.team());
         long allowedCount = maxCount + (origin.kind() == WriteKind.DELETION ? maxCount / 8 : 0);
         long totalCount = store.countSegments();
@@ -129,6 +141,7 @@ public final class SegmentLimit {
         }
         if (manifest.comparedRange() != null && manifest.comparedRange().isLast()) {
             ownersByTableId.keySet().removeIf(tableId -> store.countSegments(tableId) == 0);
+            restoredTableIds.retainAll(ownersByTableId.keySet());
         }
     }
 }

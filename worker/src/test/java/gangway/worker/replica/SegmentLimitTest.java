@@ -46,7 +46,6 @@ final class SegmentLimitTest {
 
     /** No manifest has named the owners yet. */
     @Test
-    @ExpectedToFail(value = "FF6", withExceptions = SqlException.class)
     void teamWithinItsShareWritesRightAfterALargeRestore() throws IOException {
         try (SegmentStore store = SegmentStore.openWithLog(directory)) {
             SegmentLimit limit = new SegmentLimit(store, "worker", 2048L * MAX_SEGMENT_COUNT);
