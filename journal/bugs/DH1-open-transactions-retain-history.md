@@ -1,4 +1,4 @@
-# DH1: Open transactions retain write history on a coordinator (open)
+# DH1: Open transactions retain write history on a coordinator
 
 ## Found by
 
@@ -20,16 +20,22 @@ share a history only until the managers reduce it.
 transactions beside one snapshot also filled the heap. They retained column statistics too, without any snapshot: 1,737 of them, each after
 an insert into a table of 1,600 columns, ended a coordinator of 1 GiB.
 
-Dropping only `Transaction.overlay` at the end of each request did not help. [EH2](EH2-idle-sessions-retain-a-version.md) also drops `overlayBase`,
-which fixes transactions without changes whose queries came as simple Query messages. The test uses JDBC, which leaves the portal of its last query
-open, and still fails. A cursor `WITH HOLD` has the same effect. The reference from a portal to its version was not traced.
-A transaction with changes also keeps its version. Keeping the histories outside `Table` would change the stored format.
+Dropping only `Transaction.overlay` at the end of each request did not help. [EH2](EH2-idle-sessions-retain-a-version.md) also drops `overlayBase`.
+These references remained:
+
+| Holder | Reference | Now |
+|---|---|---|
+| An open portal or cursor | The handle's canceller and statistics, and the spool's listeners, which lead to the attempt | Dropped when the query ends |
+| A transaction with changes | `TransactionCatalog`'s cache and `CatalogOverlay`'s last result | Soft references between requests |
+| Buffered inserts | The context of their `RowChecker` | A soft reference |
+
+Dropping a transaction's caches instead would apply all of its changes again for each statement, which is quadratic. Weak references would do so after each collection.
 
 ## Test
 
-`WriteHistoryHeapTest.mergesIntoManyTablesBesideATransactionOfEachVersion` is expected to fail. So is `heldCursorsReleaseTheirCatalogVersions`,
-which counts the live versions. One session with a cursor `WITH HOLD` after each insert into 1,600 columns ended a coordinator of 64 MiB with fewer than 90 cursors.
+`WriteHistoryHeapTest`: `mergesIntoManyTablesBesideATransactionOfEachVersion`, `mergesIntoManyTablesBesideTransactionsWithChanges` and
+`heldCursorsReleaseTheirCatalogVersions`.
 
 ## Cost
 
-None.
+While the heap is nearly full, a transaction applies its changes again. Running and queued statements, and an unfinished `COPY`, still refer to their versions.

@@ -1,4 +1,4 @@
-# EH1: a team's first four snapshot versions are not counted (open)
+# EH1: a team's first four snapshot versions are not counted
 
 ## Found by
 
@@ -15,7 +15,7 @@ and the 30th with four snapshots in all.
 
 ## Fix
 
-Two were built and run on a coordinator of 256 MiB, beside 36 `MERGE`s of a million rows. Both refused a backup that succeeds without them, and were rejected.
+Two refusals were built and run on a coordinator of 256 MiB, beside 36 `MERGE`s of a million rows. Both refused a backup that succeeds without them, and were rejected.
 
 | Attempt | Result | New refusal |
 |---|---|---|
@@ -23,15 +23,19 @@ Two were built and run on a coordinator of 256 MiB, beside 36 `MERGE`s of a mill
 | Refuse every snapshot while the versions of all teams exceed 3/8 of the heap | With four snapshots in each of nine teams, 23 were refused, and the coordinator survived. | `backup` got 53200 after 15 `MERGE`s, beside three snapshots of another team, which breaks P7. |
 
 A new snapshot shares everything with the current catalog. Later writes make it costly, so a check at its start cannot tell a short transaction or a backup
-from one that will stay idle. A fix has to end open snapshots and release the references of their idle sessions
-([DH1](DH1-open-transactions-retain-history.md)), or keep the histories outside the versions. Neither was built.
+from one that will stay idle. So open snapshots are now ended. While several versions are open, `SnapshotMemory` periodically measures what each does not share
+with the next, and the newest with the latest catalog. Above 3/8 of the heap it terminates the sessions of the costliest version of the team that retains most,
+as session memory does. Ending only the snapshot would leave the references of buffered upserts. A single version is never ended.
+
+`VersionSizes` now follows the record structure, so it includes definitions, placements and analyzed statistics. It counts the history that the earlier
+version retains, no longer the history that was added.
 
 A third case, in which refused sessions retained their versions, is [EH2](EH2-idle-sessions-retain-a-version.md).
 
 ## Test
 
-`SnapshotMemoryTest.countsTheFirstFourVersionsOfATeam` is expected to fail.
+`SnapshotMemoryTest.endsSnapshotsOfTheTeamThatRetainsMost`. It replaces a test that expected one of the rejected refusals.
 
 ## Cost
 
-None.
+The check takes at most a twentieth of a core. A backup can be terminated if its team retains most.

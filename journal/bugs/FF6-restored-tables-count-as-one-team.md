@@ -1,4 +1,4 @@
-# FF6: after a large restore, a team within its share gets 53000 for a while (open)
+# FF6: after a large restore, a team within its share gets 53000 for a while
 
 ## Found by
 
@@ -15,13 +15,14 @@ names its owner.
 
 ## Fix
 
-None, and none was built. Recording no team at a restore's write would leave the tables that a comparison has meanwhile listed under the
-staging schema. The leader would have to send each change of an owner.
+The first write after the restore makes its team the table's owner on that worker, as for a new table, until a manifest names the owner.
+
+Recording no team at a restore's write would leave the tables that a comparison has meanwhile listed under the staging schema.
 
 ## Test
 
-`SegmentLimitTest.teamWithinItsShareWritesRightAfterALargeRestore` is expected to fail.
+`SegmentLimitTest.teamWithinItsShareWritesRightAfterALargeRestore`.
 
 ## Cost
 
-None.
+Until the next full comparison, a team's other restored tables still count toward the restoring team. The hard limit bounds its writes meanwhile.

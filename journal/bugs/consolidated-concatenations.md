@@ -20,7 +20,11 @@ gave the same answers under that limit. The result of a concatenation cannot, an
 
 `ConsolidationTest` fails without the change.
 
-## What remains
+## LK35: very wide expressions
 
 With 24 MB, a semi join below a very wide expression failed in 1 of 3 consolidated runs, and in none of 3 distributed ones. Under that limit, the buffers of such an expression
 also failed similar queries without consolidation.
+
+The list of known bugs kept this as LK35. The vectors of expressions cannot spill either, so a plan is no longer consolidated if the expressions of a moved stage
+need over 4 MiB, which is about 170 nodes. Such plans lose the saved CPU time. `ConsolidationTest.keepsShuffleAroundVeryWideExpression` fails without the change.
+The run with 24 MB was not repeated.

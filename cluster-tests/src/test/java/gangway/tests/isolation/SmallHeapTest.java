@@ -72,7 +72,8 @@ final class SmallHeapTest {
                 "INSERT INTO parts " + rowsSql);
 
         assertThat(cluster.queryRows("DELETE FROM parts RETURNING note, " + createCondition("note")))
-                .containsExactlyInAnyOrderElementsOf(cluster.queryRows("SELECT note, true FROM (%s) t".formatted(rowsSql)));
+                .containsExactlyInAnyOrderElementsOf(
+                        cluster.queryRows("SELECT note, true FROM (%s) t".formatted(rowsSql)));
         assertThatExceptionOfType(SQLException.class)
                 .isThrownBy(() -> cluster.executeSql(
                         "INSERT INTO parts SELECT id, CASE id WHEN 1999 THEN 'word 299' ELSE 'short' END FROM source"))
@@ -94,16 +95,22 @@ final class SmallHeapTest {
             lastPath = retainResult("finance", "SELECT %s, %s".formatted(index, selectList));
         }
 
-        assertThat(cluster.sendHttp(0, "finance", "GET", firstPath, "").statusCode()).isEqualTo(410);
-        assertThat(cluster.sendHttp(0, "finance", "GET", lastPath, "").statusCode()).isEqualTo(200);
-        assertThat(cluster.sendHttp(0, "sales", "GET", otherTeamsPath, "").statusCode()).isEqualTo(200);
+        assertThat(cluster.sendHttp(0, "finance", "GET", firstPath, "").statusCode())
+                .isEqualTo(410);
+        assertThat(cluster.sendHttp(0, "finance", "GET", lastPath, "").statusCode())
+                .isEqualTo(200);
+        assertThat(cluster.sendHttp(0, "sales", "GET", otherTeamsPath, "").statusCode())
+                .isEqualTo(200);
     }
 
     /** Returns the path of the result, once it can be downloaded. */
     private static String retainResult(String team, String sql) throws Exception {
-        HttpResponse<String> response = cluster.sendHttp(0, team, "POST", "/v1/queries", "{\"sql\": \"%s\"}".formatted(sql));
+        HttpResponse<String> response =
+                cluster.sendHttp(0, team, "POST", "/v1/queries", "{\"sql\": \"%s\"}".formatted(sql));
         String path = response.headers().firstValue("Location").orElseThrow() + "/result";
-        TestCluster.waitUntilAsserted(() -> assertThat(cluster.sendHttp(0, team, "GET", path, "").statusCode()).isEqualTo(200));
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(cluster.sendHttp(0, team, "GET", path, "").statusCode())
+                        .isEqualTo(200));
         return path;
     }
 

@@ -42,7 +42,8 @@ public final class VersionSizes {
         } else if (before instanceof Record first && after != null && first.getClass() == after.getClass()) {
             byteCount += StateSizes.getLayout(first).byteCount() / MEASURE_TO_HEAP_RATIO;
             for (MethodHandle getter : StateSizes.getLayout(first).getters()) {
-                byteCount += estimateValue(StateSizes.readComponent(getter, first), StateSizes.readComponent(getter, after));
+                byteCount +=
+                        estimateValue(StateSizes.readComponent(getter, first), StateSizes.readComponent(getter, after));
             }
             return byteCount;
         } else if (before instanceof WriteSet first && after instanceof WriteSet second) {
@@ -55,11 +56,14 @@ public final class VersionSizes {
             CollectionDifferences.compareMaps(
                     first,
                     second,
-                    (_, oldValue, newValue, _) -> entryBytes[0] += REPLACED_ENTRY_BYTES + estimateValue(oldValue, newValue));
+                    (_, oldValue, newValue, _) ->
+                            entryBytes[0] += REPLACED_ENTRY_BYTES + estimateValue(oldValue, newValue));
             return entryBytes[0];
         } else if (before instanceof Set<?> first && after instanceof Set<?> second) {
             CollectionDifferences.compareSets(
-                    first, second, (element, countChange) -> entryBytes[0] += countChange < 0 ? estimateValue(element, null) : 0);
+                    first,
+                    second,
+                    (element, countChange) -> entryBytes[0] += countChange < 0 ? estimateValue(element, null) : 0);
             return entryBytes[0];
         }
         return byteCount + StateSizes.measureValue(before) / MEASURE_TO_HEAP_RATIO;

@@ -1,12 +1,12 @@
 package gangway.control.catalog;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,9 @@ public record WriteHistory(
 
     /** Returns the commits that {@code later} has removed or replaced. It visits no deletion that both have. */
     WriteHistory removeSharedCommits(WriteHistory later) {
-        long firstSharedVersion = later.deletions.isEmpty() ? Long.MAX_VALUE : later.deletions.getFirst().commitVersion();
+        long firstSharedVersion = later.deletions.isEmpty()
+                ? Long.MAX_VALUE
+                : later.deletions.getFirst().commitVersion();
         List<Deletion> removedDeletions = deletions.stream()
                 .takeWhile(deletion -> deletion.commitVersion() < firstSharedVersion)
                 .toList();
@@ -137,7 +139,9 @@ public record WriteHistory(
                 completeAfterVersion,
                 removedDeletions,
                 removedDeletions.stream().mapToLong(Deletion::estimateBytes).sum(),
-                insertions.stream().filter(insertion -> !laterInsertions.contains(insertion)).toList());
+                insertions.stream()
+                        .filter(insertion -> !laterInsertions.contains(insertion))
+                        .toList());
     }
 
     List<Deletion> listDeletionsAfter(long version) {

@@ -86,7 +86,8 @@ public final class QueryService implements AutoCloseable {
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
 
-        RetainedResults retainedResults = new RetainedResults(spoolSpace, Runtime.getRuntime().maxMemory() / 16);
+        RetainedResults retainedResults =
+                new RetainedResults(spoolSpace, Runtime.getRuntime().maxMemory() / 16);
         WorkerDirectory workers = new WorkerDirectory(endpoint, config, controlPlane);
         QueryProfiles profiles = new QueryProfiles(
                 endpoint,

@@ -1,7 +1,5 @@
 package gangway.coordinator.query;
 
-import java.util.HashMap;
-import java.lang.ref.SoftReference;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -15,7 +13,9 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.RowChecker;
 import gangway.sql.analysis.CheckConstraints;
 import gangway.sql.analysis.RowLogic;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,11 +72,7 @@ final class InsertBuffer {
             flushRows();
         }
         TableRows tableRows = rowsByTableId.computeIfAbsent(
-                table.id(),
-                _ -> new TableRows(
-                        sql,
-                        table,
-                        new BatchBuilder(table.getColumnTypes())));
+                table.id(), _ -> new TableRows(sql, table, new BatchBuilder(table.getColumnTypes())));
         getChecker(table, context).checkRows(batch);
         BatchBuilder rows = tableRows.rows();
         bufferedBytes -= rows.getRetainedBytes();

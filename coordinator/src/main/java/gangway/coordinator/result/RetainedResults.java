@@ -1,10 +1,10 @@
 package gangway.coordinator.result;
 
-import gangway.control.catalog.StateSizes;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.StateSizes;
 import gangway.control.ticket.Ticket;
 import gangway.node.NodeTimer;
 import gangway.node.quota.ResourceOwner;

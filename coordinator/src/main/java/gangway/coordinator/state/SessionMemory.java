@@ -1,6 +1,5 @@
 package gangway.coordinator.state;
 
-import gangway.control.catalog.Catalog;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -8,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
 import gangway.coordinator.cluster.TeamCarriers;
 import gangway.node.quota.ResourceOwner;
 import gangway.node.quota.SharedResource;

@@ -7,12 +7,12 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.VersionSizes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -80,7 +80,8 @@ public final class SnapshotMemory {
      *
      * @param terminator ends the session if the reservation is revoked
      */
-    Reservation reserveVersion(String team, Catalog catalog, Supplier<Catalog> latestCatalog, Consumer<SqlError> terminator) {
+    Reservation reserveVersion(
+            String team, Catalog catalog, Supplier<Catalog> latestCatalog, Consumer<SqlError> terminator) {
         TeamVersions teamVersions = versionsByTeam.computeIfAbsent(team, TeamVersions::new);
         Reservation reservation = new Reservation(teamVersions, catalog.version(), terminator);
         try {
@@ -123,7 +124,9 @@ public final class SnapshotMemory {
             if (largestTeam.isEmpty()) {
                 return;
             }
-            Usage largest = largestTeam.stream().max(Comparator.comparingLong(Usage::byteCount)).orElseThrow();
+            Usage largest = largestTeam.stream()
+                    .max(Comparator.comparingLong(Usage::byteCount))
+                    .orElseThrow();
             for (Reservation snapshot : largest.snapshots()) {
                 snapshot.close();
                 snapshot.terminator.accept(new SqlError(
@@ -182,7 +185,9 @@ public final class SnapshotMemory {
         }
 
         synchronized void pinVersion(Catalog catalog, Reservation snapshot) {
-            versions.computeIfAbsent(catalog.version(), _ -> new PinnedVersion(catalog)).snapshots.add(snapshot);
+            versions.computeIfAbsent(catalog.version(), _ -> new PinnedVersion(catalog))
+                    .snapshots
+                    .add(snapshot);
         }
 
         synchronized void addSnapshot(Catalog catalog, Reservation snapshot) {
@@ -230,11 +235,14 @@ public final class SnapshotMemory {
                     return usages;
                 }
                 var _ = measureTotalBytes();
-                versions.values().forEach(pinned -> usages.add(new Usage(pinned.unsharedBytes, List.copyOf(pinned.snapshots))));
+                versions.values()
+                        .forEach(pinned -> usages.add(new Usage(pinned.unsharedBytes, List.copyOf(pinned.snapshots))));
                 newest = versions.lastEntry().getValue().catalog;
             }
             if (newest.version() < latest.version()) {
-                usages.add(new Usage(VersionSizes.estimateUnsharedBytes(newest, latest), usages.removeLast().snapshots()));
+                usages.add(new Usage(
+                        VersionSizes.estimateUnsharedBytes(newest, latest),
+                        usages.removeLast().snapshots()));
             }
             return usages;
         }

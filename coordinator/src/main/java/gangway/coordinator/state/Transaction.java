@@ -87,8 +87,7 @@ public final class Transaction {
         this.settings = new TransactionSettings(memory.openAllocation(), settings);
         allocation = memory.openAllocation();
         changes = new ChangeList(controlPlane);
-        catalogs = new TransactionCatalog(
-                controlPlane, cancellation, memory, changes, this::isSingleStatement);
+        catalogs = new TransactionCatalog(controlPlane, cancellation, memory, changes, this::isSingleStatement);
         committer = new TransactionCommitter(controlPlane, verifier, cancellation);
         startNextTransaction();
     }

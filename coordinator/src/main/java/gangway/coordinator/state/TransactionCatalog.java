@@ -1,6 +1,5 @@
 package gangway.coordinator.state;
 
-import java.lang.ref.SoftReference;
 import static java.util.Objects.requireNonNullElseGet;
 
 import gangway.control.catalog.Catalog;
@@ -11,6 +10,7 @@ import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.execution.TransactionView;
+import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;

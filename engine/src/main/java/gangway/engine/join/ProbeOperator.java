@@ -1,13 +1,13 @@
 package gangway.engine.join;
 
-import gangway.engine.memory.MemoryReservation;
-import gangway.engine.context.ForwardingContext;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
+import gangway.engine.context.ForwardingContext;
+import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
@@ -58,15 +58,17 @@ final class ProbeOperator extends StreamingOperator {
         this.layout = layout;
         this.table = table;
         residualMemory = driver.resources().createReservation();
-        this.driver = layout.residual == null ? driver : driver.withContext(new ForwardingContext(driver.context()) {
-            private long totalBytes;
+        this.driver = layout.residual == null
+                ? driver
+                : driver.withContext(new ForwardingContext(driver.context()) {
+                    private long totalBytes;
 
-            @Override
-            public void reserveMemory(long byteCount) {
-                totalBytes += byteCount;
-                residualMemory.resize(totalBytes);
-            }
-        });
+                    @Override
+                    public void reserveMemory(long byteCount) {
+                        totalBytes += byteCount;
+                        residualMemory.resize(totalBytes);
+                    }
+                });
         output = new JoinProjection(layout, table, outputColumns);
         matcher = new RowMatcher(layout, table, this.driver, layout.type.emitsPairs() ? this::emitPairs : null);
         reusedFlags = new ProbeFlags(layout, Batch.MAX_ROW_COUNT);

@@ -1,7 +1,5 @@
 package gangway.engine.join;
 
-import gangway.expression.evaluation.ExpressionAccount;
-import java.util.List;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DictionaryVector;
@@ -12,9 +10,11 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.Selections;
 import gangway.expression.Expression;
+import gangway.expression.evaluation.ExpressionAccount;
 import gangway.expression.evaluation.Filter;
 import gangway.plan.node.JoinKey;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the build rows that match each row of a probe batch. Confined to one driver. */

@@ -1,25 +1,18 @@
 package gangway.engine.operator;
 
-import gangway.expression.evaluation.ExpressionSize;
-import gangway.engine.context.ForwardingContext;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Streams;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
-import gangway.engine.context.DriverContext;
+import gangway.engine.context.ForwardingContext;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.vector.BatchGatherer;
 import gangway.expression.Expression;
-import gangway.expression.Expressions;
-import gangway.expression.SessionValues;
-import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.ExpressionSize;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counts and bounds the vectors of an operator's expressions. Most expression nodes keep a vector of the batch's length,
@@ -35,10 +28,7 @@ public final class ExpressionMemory extends ForwardingContext implements Operato
     private long resultBytes;
 
     private ExpressionMemory(
-            Supplier<List<DataType>> inputTypes,
-            ExpressionSize size,
-            OperatorFactory factory,
-            Driver driver) {
+            Supplier<List<DataType>> inputTypes, ExpressionSize size, OperatorFactory factory, Driver driver) {
         super(driver.context());
         memory = driver.resources().createReservation();
         this.size = size;

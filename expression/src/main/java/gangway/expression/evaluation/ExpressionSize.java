@@ -29,7 +29,9 @@ public record ExpressionSize(long nodeCount, long vectorCount) {
                 nodeCount,
                 nodeCount <= MAX_UNANALYZED_NODE_COUNT
                         ? nodeCount
-                        : Streams.stream(expressions).mapToLong(Evaluator::countVectors).sum());
+                        : Streams.stream(expressions)
+                                .mapToLong(Evaluator::countVectors)
+                                .sum());
     }
 
     public long estimateBytes(int rowCount) {

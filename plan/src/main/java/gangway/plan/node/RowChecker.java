@@ -1,15 +1,14 @@
 package gangway.plan.node;
 
-import gangway.expression.evaluation.ExpressionAccount;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
-import gangway.columnar.BatchBuilder;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.ExpressionAccount;
 import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 

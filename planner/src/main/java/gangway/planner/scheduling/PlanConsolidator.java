@@ -1,8 +1,8 @@
 package gangway.planner.scheduling;
 
-import gangway.expression.evaluation.ExpressionSize;
 import com.google.common.primitives.Ints;
 import gangway.expression.AggregateFunction;
+import gangway.expression.evaluation.ExpressionSize;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.node.PlanNode;

@@ -1,6 +1,5 @@
 package gangway.worker.replica;
 
-import java.util.Set;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -12,6 +11,7 @@ import gangway.storage.SegmentStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**

@@ -1,7 +1,5 @@
 package gangway.worker.task;
 
-import gangway.expression.evaluation.ExpressionAccount;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,6 +18,7 @@ import gangway.columnar.Values;
 import gangway.engine.context.Quota;
 import gangway.expression.EvaluationContext;
 import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.ExpressionAccount;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
@@ -35,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,5 @@
 package gangway.worker.task;
 
-import gangway.expression.evaluation.ExpressionAccount;
-import gangway.expression.EvaluationContext;
-import gangway.engine.context.ForwardingContext;
-import gangway.columnar.DataType;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -12,15 +8,19 @@ import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.ColumnStatistics;
+import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.StatisticsCollector;
 import gangway.columnar.Vector;
 import gangway.engine.context.BatchSink;
+import gangway.engine.context.ForwardingContext;
 import gangway.engine.sort.SortBuffers;
 import gangway.engine.vector.BatchSizes;
+import gangway.expression.EvaluationContext;
 import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.ExpressionAccount;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
@@ -152,7 +152,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 : List.of();
         WriteRules rules = query.getPlan().writeRules();
         returnedValuesAccount = new ExpressionAccount(rules.returnedValues(), context);
-        returnedValues = rules.returnedValues().isEmpty() ? null : Evaluator.compileAll(rules.returnedValues(), context);
+        returnedValues =
+                rules.returnedValues().isEmpty() ? null : Evaluator.compileAll(rules.returnedValues(), context);
         changes = rules.changes().isEmpty() ? null : new RowChangeApplier(node, this, storedRows, query, context);
     }
 
@@ -193,10 +194,13 @@ final class TableWriter implements BatchSink, AutoCloseable {
         addRows(rows);
         if (returnsRows()) {
             List<DataType> types = node.input().getOutputTypes();
-            int startColumn = node.operation() == PlanNode.TableWrite.Operation.DELETE ? ColumnDefinition.ROW_ID.size() : 0;
+            int startColumn =
+                    node.operation() == PlanNode.TableWrite.Operation.DELETE ? ColumnDefinition.ROW_ID.size() : 0;
             returnRows(
                     node.operation() == PlanNode.TableWrite.Operation.DELETE
-                            ? new Batch(batch.rowCount(), Arrays.copyOfRange(batch.columns(), startColumn, batch.columns().length))
+                            ? new Batch(
+                                    batch.rowCount(),
+                                    Arrays.copyOfRange(batch.columns(), startColumn, batch.columns().length))
                             : rows,
                     types.subList(startColumn, types.size()));
         }
