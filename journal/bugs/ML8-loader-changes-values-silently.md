@@ -14,11 +14,19 @@ The independent tests of clients and of loads.
 | NL1 | The row `2,1,250.00,` under three names stored 1 and 250.00. | Any row could have extra empty fields. | All rows must have the same extra fields. |
 | ML6 | `1234.0` was refused in a serial column. | The JDBC driver names its type `bigserial`, which fell back to text. | Those names are mapped. |
 
-NL1 still loads if *every* row has a delimiter in an unquoted value and an empty last column. Such a file cannot be told from one whose rows end with a delimiter.
+The independent test of these fixes found three more:
+
+| Id | Symptom | Fix |
+| --- | --- | --- |
+| NA1 | The directory `store=berlin` was dropped, because the file had `Store #`. It is MF8's mistake in another function. | Both names must mean the same column of the table. |
+| NA2 | After the fix of MY7, `--null ''` no longer applied to `region=`. After that of ML8, nothing loaded pandas' empty strings into `NOT NULL`. | Partition values follow `--null`, and `--keep-empty-strings` covers those columns. |
+| NA3 | NL1 remained for a file of one row. | The other files with that header count too. |
+
+NL1 still loads if *every* row of the load has a delimiter in an unquoted value and an empty last column. Such a file cannot be told from one whose rows end with a delimiter.
 
 ## Test
 
-`SourceFileTest` (ML8, MY7, NL1), `ObjectCopyTest.columnListDoesNotRedirectTheColumnOfAnUnlistedOne` and `LoadCommandTest.readsNumberFormsIntoASerialColumn`.
+`SourceFileTest` (ML8, MY7, NL1, NA1 to NA3), `ObjectCopyTest.columnListDoesNotRedirectTheColumnOfAnUnlistedOne` and `LoadCommandTest.readsNumberFormsIntoASerialColumn`.
 
 ## Cost
 

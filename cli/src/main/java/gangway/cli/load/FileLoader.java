@@ -51,7 +51,7 @@ final class FileLoader {
                 || !ColumnMatching.findMatches(name, existingColumns.get()).isEmpty();
         List<SourceFile> files = new ArrayList<>();
         for (SourceFile file : context.getFiles()) {
-            files.add(PartitionedFile.addPartitions(file, isInTable, context));
+            files.add(PartitionedFile.addPartitions(file, existingColumns.orElse(List.of()), isInTable, context));
         }
         connection.setAutoCommit(false);
         List<CopyColumn> columns = existingColumns.isPresent() ? existingColumns.get() : createTable(files);

@@ -160,6 +160,14 @@ public final class ColumnMatching {
         return List.of();
     }
 
+    /** Returns whether {@code name} and a file's {@code column} mean one of {@code tableColumns} or, without those, of a new table. */
+    static boolean isSameColumn(String name, CopyColumn column, List<CopyColumn> tableColumns) {
+        return tableColumns.isEmpty()
+                ? !findMatches(name, List.of(column)).isEmpty()
+                        && getUnitSymbols(name).equals(getUnitSymbols(column.name()))
+                : findMatches(name, tableColumns).equals(findMatches(column.name(), tableColumns));
+    }
+
     private static boolean hasCompatibleUnits(String leftName, String rightName) {
         String left = getUnitSymbols(leftName);
         String right = getUnitSymbols(rightName);

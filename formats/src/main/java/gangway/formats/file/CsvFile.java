@@ -58,6 +58,7 @@ final class CsvFile implements SourceFile {
     private final boolean isPadded;
 
     private CsvLayout.@Nullable Line firstDataRow;
+    private @Nullable RowWidth firstWidth;
     private int batchRowCount;
     private int batchBytes;
 
@@ -114,6 +115,7 @@ final class CsvFile implements SourceFile {
 
     @Override
     public void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException {
+        requireExtraFieldsInSimilarFiles();
         List<FieldConverter> converters = new ArrayList<>();
         BitSet textFields = new BitSet();
         BitSet typedFields = new BitSet();
@@ -184,7 +186,6 @@ final class CsvFile implements SourceFile {
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), context, verb)) {
             long emptyRowCount = 0;
             long resultRowCount = 0;
-            RowWidth firstWidth = null;
             while (records.readRecord(blankFilter)) {
                 if (records.getLineNumber() < firstLineNumber || isFooter(records)) {
                     continue;
@@ -273,7 +274,7 @@ final class CsvFile implements SourceFile {
     }
 
     /** Empty fields beyond the header's may result from a delimiter in a value, unless all rows have them. */
-    private void requireFieldCount(CsvRecords records, RowWidth firstWidth) throws LoadException {
+    private void requireFieldCount(CsvRecords records, RowWidth expectedWidth) throws LoadException {
         boolean isShort = records.getFieldCount() < profiles.size() && !options.padsShortRows();
         if (isShort || records.hasValueFrom(profiles.size())) {
             throw new LoadException("%s has %s fields, but line %s has %s; %s"
@@ -286,15 +287,33 @@ final class CsvFile implements SourceFile {
                                     ? "if the missing fields are the last ones, pass --pad-rows"
                                     : "put values that contain the delimiter in quotes, or pass --delimiter"));
         }
-        if (records.getFieldCount() != firstWidth.fieldCount()
-                && Math.max(records.getFieldCount(), firstWidth.fieldCount()) > profiles.size()) {
+        if (records.getFieldCount() != expectedWidth.fieldCount()
+                && Math.max(records.getFieldCount(), expectedWidth.fieldCount()) > profiles.size()) {
             throw new LoadException(
                     "%s has %s fields, but line %s has %s; put values that contain the delimiter in quotes, or end all rows alike"
                             .formatted(
                                     records.getLocation(),
                                     records.getFieldCount(),
-                                    firstWidth.lineNumber(),
-                                    firstWidth.fieldCount()));
+                                    expectedWidth.lineNumber(),
+                                    expectedWidth.fieldCount()));
+        }
+    }
+
+    private void requireExtraFieldsInSimilarFiles() throws LoadException {
+        if (firstWidth == null || firstWidth.fieldCount() <= profiles.size()) {
+            return;
+        }
+        for (CsvFile other : listSimilarFiles()) {
+            if (other.firstWidth != null && other.firstWidth.fieldCount() < firstWidth.fieldCount()) {
+                throw new LoadException(
+                        "%s, line %s has %s fields, but the rows of %s have %s; put values that contain the delimiter in quotes, or load the files separately"
+                                .formatted(
+                                        path,
+                                        firstWidth.lineNumber(),
+                                        firstWidth.fieldCount(),
+                                        other.path,
+                                        other.firstWidth.fieldCount()));
+            }
         }
     }
 

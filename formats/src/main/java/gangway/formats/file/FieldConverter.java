@@ -154,6 +154,15 @@ final class FieldConverter {
                 codec.parseInto(records.getBytes(), records.getStart(fieldIndex), records.getEnd(fieldIndex), builder);
             } else if (isString && hasEmptyStrings && isEmptyString(records, fieldIndex)) {
                 builder.appendValue("");
+            } else if (isString
+                    && !target.isNullable()
+                    && records.getField(fieldIndex).isBlank()) {
+                if (!context.options.keepsEmptyStrings()) {
+                    throw new SqlException(
+                            SqlState.NOT_NULL_VIOLATION,
+                            "the column is NOT NULL, but the value is missing; pass --keep-empty-strings to store an empty string");
+                }
+                builder.appendValue("");
             } else if (isMissing) {
                 appendEmpty();
             } else {

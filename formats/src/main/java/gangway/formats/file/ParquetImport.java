@@ -75,7 +75,7 @@ public final class ParquetImport implements AutoCloseable {
             if (file.getColumns().isEmpty()) {
                 throw new LoadException("%s has none of the table's columns".formatted(url));
             }
-            source = PartitionedFile.addPartitions(file, isInTable, context);
+            source = PartitionedFile.addPartitions(file, tableColumns, isInTable, context);
             matchedColumns = ColumnMatching.findTargets(source, tableColumns);
             for (CopyColumn column : matchedColumns) {
                 if (!target.columns().contains(column)) {

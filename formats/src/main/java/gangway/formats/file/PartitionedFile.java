@@ -38,8 +38,9 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
         }
     }
 
-    /** Adds the partition columns that {@code file} lacks and whose names pass {@code isLoaded}. */
-    public static SourceFile addPartitions(SourceFile file, Predicate<String> isLoaded, LoadContext context)
+    /** Adds the partition columns that {@code file} lacks and whose names pass {@code isLoaded}. A new table has no {@code tableColumns}. */
+    public static SourceFile addPartitions(
+            SourceFile file, List<CopyColumn> tableColumns, Predicate<String> isLoaded, LoadContext context)
             throws LoadException {
         List<Partition> partitions = new ArrayList<>();
         List<String> names = Splitter.on('/').splitToList(Files.simplifyPath(file.getName()));
@@ -48,14 +49,16 @@ public record PartitionedFile(SourceFile file, List<Partition> partitions, LoadC
             String name = decodeEscapes(parts[0]);
             if (parts.length == 2
                     && isLoaded.test(name)
-                    && ColumnMatching.findMatches(name, file.getColumns()).isEmpty()) {
-                String value = parts[1].equals(NULL_VALUE) ? null : decodeEscapes(parts[1]);
+                    && file.getColumns().stream()
+                            .noneMatch(column -> ColumnMatching.isSameColumn(name, column, tableColumns))) {
+                String value = decodeEscapes(parts[1]);
                 if ((name + value).contains(REPLACEMENT_CHARACTER)) {
                     throw new LoadException(
                             "%s: the directory name %s or its percent escapes are not UTF-8; rename it, and write %% as %%25"
                                     .formatted(file.getName(), LoadException.quoteText(directoryName)));
                 }
-                partitions.add(new Partition(name, value));
+                boolean isNull = value.equals(NULL_VALUE) || value.equals(context.options.nullText());
+                partitions.add(new Partition(name, isNull ? null : value));
             }
         }
         return partitions.isEmpty() ? file : new PartitionedFile(file, partitions, context);

@@ -506,12 +506,37 @@ class SourceFileTest {
     }
 
     @Test
+    void nullOptionAppliesToPartitionValues() throws IOException {
+        Files.writeString(Files.createDirectory(directory.resolve("region=")).resolve("part.csv"), "id,n\n1,5\n");
+
+        assertThat(readFile(directory, "--null=")).endsWith("1|5|\\N");
+    }
+
+    @Test
+    void keepsAPartitionWhoseNameOnlyResemblesAColumn() throws IOException {
+        Files.writeString(
+                Files.createDirectory(directory.resolve("store=berlin")).resolve("part.csv"), "id,Store #\n1,5\n");
+
+        assertThat(readFile(directory, null)).endsWith("1|5|berlin");
+    }
+
+    @Test
+    void refusesAnExtraFieldThatASimilarFileLacks() throws IOException {
+        Files.writeString(directory.resolve("a.csv"), "id,amount,discount\n3,1,250,\n");
+        Files.writeString(directory.resolve("b.csv"), "id,amount,discount\n1,950,\n");
+
+        assertThatThrownBy(() -> readFile(directory, null)).hasMessageContainingAll("a.csv, line 2 has 4", "b.csv");
+    }
+
+    @Test
     void refusesNullForATextColumnThatIsNotNull() throws IOException {
         SourceFile file = openFile(writeFile("id,name\n1,a\n2,\n"), null);
         List<CopyColumn> targets =
                 List.of(new CopyColumn("id", DataType.BIGINT, true), new CopyColumn("name", DataType.TEXT, false));
 
         assertThatThrownBy(() -> formatRows(file, targets)).hasMessageContainingAll("line 3", "NOT NULL");
+        assertThat(formatRows(openFile(writeFile("id,name\n1,a\n2,\n"), "--keep-empty-strings"), targets))
+                .endsWith("1|a / 2|");
     }
 
     @Test

@@ -39,7 +39,7 @@ final class SourceFiles {
         context.addPath(path);
         List<SourceFile> files = new ArrayList<>();
         for (SourceFile file : context.getFiles()) {
-            files.add(PartitionedFile.addPartitions(file, _ -> true, context));
+            files.add(PartitionedFile.addPartitions(file, List.of(), _ -> true, context));
         }
         return files;
     }
