@@ -96,7 +96,8 @@ class WorkerRestartTransactionTest {
             cluster.killNode("worker-1");
             cluster.deleteNodeData("worker-1");
             cluster.startNode("worker-1");
-            waitUntilAsserted(() -> assertThat(cluster.queryRows(shardsSql)).containsExactly("worker-1 recovering"));
+            waitUntilAsserted(() -> assertThat(cluster.queryRows(shardsSql))
+                    .containsExactlyInAnyOrder("worker-0 unreachable", "worker-1 recovering"));
 
             cluster.startNode("worker-0");
             waitUntilAsserted(() -> assertThat(cluster.queryRows(shardsSql)).isEmpty());
