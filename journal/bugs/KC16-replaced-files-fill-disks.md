@@ -2,7 +2,7 @@
 
 ## Found by
 
-Reading the code and the manual of 0.4.0 (also KS14). No run has filled a disk in this way.
+Reading the code and the manual of 0.4.0 (also KS14). `SnapshotDiskTest` has since filled a disk of 64 MiB with one idle snapshot after each reload.
 
 ## Symptom
 
@@ -27,7 +27,12 @@ The first attempt only shortened the 24 hours to 10 minutes. A manager that stop
 One old copy of each rewritten table still stays for the absent manager, and one for each open `REPEATABLE READ` snapshot, which
 may read any table later. [The alternatives for snapshots](../storage-review.md#options) fail transactions or slow scans.
 
+Ending the oldest snapshots while a disk is nearly full was considered, and not built. Coordinators do not know which snapshot holds
+files on that disk, so it would also end backups that free nothing.
+
 ## Test
+
+`SnapshotDiskTest.reloadsBesideIdleSnapshots` is expected to fail. It passes with `READ COMMITTED`.
 
 `RecoveryHorizonTest.keepsOnlyTheStatesUpToTheAbsenceAndNoneAfterTheReturn` checks the leader's pins, and
 `StorageProtocolTest.keepsOnlyTheFilesOfAnAbsentManagerAmongThoseOfExpiredStates` that such pins leave exactly one old copy. They
