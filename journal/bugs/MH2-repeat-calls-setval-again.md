@@ -16,7 +16,7 @@ A repeated load moved its sequence back, so the ids that others had taken since 
 
 A repeat skips `setval`, and a query that called it is logged like a write. The call's own commit carries a key derived from the request id, the
 sequence and the value, so the managers apply it once even if the original is still open, was rolled back, or came over HTTP. An HTTP statement without an id uses its start time.
-If the key exists but the sequence is now before the value, it is moved forward, which repeats nothing. An id that is set after `setval` gets 0A000.
+If the key exists but the sequence is now before the value, it is moved forward, which repeats nothing. [NB3](NB3-retry-skips-setval.md) has the rule for moving it back. An id that is set after `setval` gets 0A000.
 
 ## Options that failed
 

@@ -15,7 +15,7 @@ The name was stored as text, and the parser dropped its schema.
 ## Fix
 
 `SequenceDefaults` stores each name with its schema, and needs the privilege of `nextval`. After each `DROP` and `ALTER`, it rewrites the defaults on a moved sequence, and
-refuses the drop of a used one, or drops the defaults under `CASCADE`. A name that 0.6.0 stored without a schema means the only such sequence that the table's owner can use; with several, the insert gets 55000.
+refuses the drop of a used one, or drops the defaults under `CASCADE`. [NB1](NB1-upgrade-moves-a-default.md) has the rule for the names of 0.6.0, and [NB2](NB2-sequence-references-follow-the-name.md) the later design.
 
 A default that commits concurrently with the drop of its sequence is not detected. Its inserts then get 42P01 until a sequence has that name.
 

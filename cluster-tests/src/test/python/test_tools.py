@@ -91,6 +91,23 @@ def test_schema_dump_recreates_the_definitions(connection, schema):
     assert numbers == [(1, 5), (2, 7)]
 
 
+def test_schema_dump_has_each_sequence_before_its_other_users(connection, schema):
+    connection.execute("""
+        CREATE TABLE orders (copy int DEFAULT nextval('orders_id_seq'), id serial);
+        CREATE TABLE notes (id int GENERATED ALWAYS AS IDENTITY, code text DEFAULT 'N' || currval('notes_id_seq'));
+        CREATE TABLE credits (order_id int DEFAULT nextval('orders_id_seq'), note_id int DEFAULT nextval('notes_id_seq'))
+    """)
+    command = [Path(sys.executable).with_name("pg_dump"), "--schema-only", "--schema", schema]
+    dump = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    connection.execute(f"DROP SCHEMA {schema} CASCADE")
+    run_psql(dump)
+
+    assert connection.execute("INSERT INTO credits DEFAULT VALUES RETURNING *").fetchall() == [(1, 1)]
+    assert connection.execute("INSERT INTO notes DEFAULT VALUES RETURNING *").fetchall() == [(2, "N2")]
+    assert connection.execute("SELECT pg_get_serial_sequence('orders', 'id')").fetchall() == [(f"{schema}.orders_id_seq",)]
+
+
 def test_schema_dump_has_keys_that_are_not_enforced(connection, schema):
     connection.execute("""
         CREATE TABLE lanes (id int PRIMARY KEY NOT ENFORCED, "It's" text, code text UNIQUE, UNIQUE ("It's", id) NOT ENFORCED);

@@ -15,6 +15,7 @@ import gangway.planner.physical.PhysicalPlanner;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.BoundPlan;
 import gangway.planner.template.PlanTemplate;
+import gangway.sql.algebra.QueryNode;
 import gangway.sql.algebra.QueryNodes;
 import gangway.sql.analysis.AnalyzedStatement;
 import java.util.List;
@@ -86,6 +87,15 @@ final class CachedStatement {
 
     int getShapeHash() {
         return shapeHash;
+    }
+
+    boolean evaluatesOneRow() {
+        return Iterables.all(
+                QueryNodes.listNodes(analysis.tree()),
+                node -> node instanceof QueryNode.Extend
+                        || node instanceof QueryNode.Filter
+                        || (node instanceof QueryNode.Rows values
+                                && values.rows().size() == 1));
     }
 
     boolean callsCatalogFunction() {

@@ -75,6 +75,11 @@ public final class PreparedQuery {
         return analysis.readRelations();
     }
 
+    /** Returns true only if no expression is evaluated for several rows. */
+    public boolean evaluatesOneRow() {
+        return statement.evaluatesOneRow();
+    }
+
     /** Returns whether the result depends on catalog objects that a function, such as {@code to_regclass}, looks up. */
     public boolean callsCatalogFunction() {
         return statement.callsCatalogFunction();

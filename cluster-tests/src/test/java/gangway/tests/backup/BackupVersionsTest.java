@@ -218,7 +218,7 @@ class BackupVersionsTest {
 
     @Test
     void givesATableThatIsRestoredBesideItsOriginalItsOwnSequenceName() throws Exception {
-        cluster.executeSql("CREATE TABLE books.ports (id serial)");
+        cluster.executeSql("CREATE TABLE books.ports (id serial, code bigint DEFAULT currval('ports_id_seq'))");
         runCommand("backup", Destination.LOCATION).requireSuccess();
         runCommand("restore", Destination.LOCATION, "--table=books.ports", "--as=ports_copy")
                 .requireSuccess();
@@ -228,8 +228,8 @@ class BackupVersionsTest {
 
         assertThat(cluster.queryRows("INSERT INTO books.ports DEFAULT VALUES RETURNING id"))
                 .containsExactly("101");
-        assertThat(cluster.queryRows("INSERT INTO books.ports_copy DEFAULT VALUES RETURNING id"))
-                .containsExactly("6");
+        assertThat(cluster.queryRows("INSERT INTO books.ports_copy DEFAULT VALUES RETURNING id, code"))
+                .containsExactly("6|6");
     }
 
     /** A reverted cluster gives the ids of its lost writes to others. Which ones depends on timing, so this replaces a segment instead. */

@@ -8,6 +8,7 @@ import gangway.control.ticket.RequestRecord.StatementRun;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -89,6 +90,28 @@ class RequestIdTest extends ClientTestBase {
         }
 
         client.assertRows("SELECT count(*) FROM report", expectedCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "In simple mode, each statement of a batch is a transaction",
+            withExceptions = AssertionError.class)
+    void simpleModeBatchTakesEffectOnce() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%s/gangway?preferQueryMode=simple&user=%s"
+                                .formatted(
+                                        getSqlPort(0),
+                                        client.connection().getMetaData().getUserName()));
+                Statement statement = connection.createStatement()) {
+            for (int runIndex = 0; runIndex < 2; runIndex++) {
+                statement.execute(setId);
+                statement.addBatch("INSERT INTO report VALUES (101)");
+                statement.addBatch("INSERT INTO report VALUES (102)");
+                statement.executeBatch();
+            }
+        }
+
+        client.assertRows("SELECT count(*) FROM report WHERE n > 100", "2");
     }
 
     @Test

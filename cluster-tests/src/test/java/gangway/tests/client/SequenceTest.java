@@ -20,6 +20,7 @@ import org.postgresql.PGConnection;
 class SequenceTest extends ClientTestBase {
     private static final String INSERT = "INSERT INTO notes (body) VALUES ('x')";
     private static final String SETVAL = "SELECT setval('notes_id_seq', 5000)";
+    private static final String RESET = "SELECT setval('notes_id_seq', 1, false)";
 
     private final String setId = "SET gangway.request_id = '" + UUID.randomUUID() + "'";
 
@@ -67,6 +68,41 @@ class SequenceTest extends ClientTestBase {
         client.execute(setId, SETVAL);
 
         client.assertRows(INSERT + " RETURNING id", "5001");
+    }
+
+    @Test
+    void retryTakesTheValuesOfItsRolledBackRunAgain() throws SQLException {
+        client.execute(INSERT, INSERT);
+
+        for (String ending : List.of("ROLLBACK", "ROLLBACK", "COMMIT")) {
+            client.execute("BEGIN", setId, "DELETE FROM notes", RESET, INSERT, INSERT, SETVAL, INSERT, ending);
+        }
+
+        client.assertRows("SELECT id FROM notes ORDER BY id", "1", "2", "5001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryDoesNotTakeValuesAfterThoseOfAnotherTransaction(boolean isSameSession) throws SQLException {
+        client.execute("BEGIN", setId, RESET, INSERT, "ROLLBACK");
+        (isSameSession ? client : otherClient).execute(INSERT);
+
+        client.execute("BEGIN", setId, RESET);
+
+        client.assertError("55000", INSERT);
+    }
+
+    @Test
+    void oneRowMayTakeSeveralValuesAndReadTheLast() throws SQLException {
+        client.assertRows(SETVAL + ", nextval('notes_id_seq'), currval('notes_id_seq')", "5000|5001|5001");
+        client.assertRows("SELECT nextval('notes_id_seq'), nextval('notes_id_seq'), lastval()", "5002|5003|5003");
+    }
+
+    @Test
+    void lastvalFollowsSetval() throws SQLException {
+        client.execute(INSERT, SETVAL);
+
+        client.assertRows("SELECT lastval()", "5000");
     }
 
     @Test
@@ -240,7 +276,13 @@ class SequenceTest extends ClientTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"nextval('invoices_id_seq')", "nextval('ledger.invoices_id_seq'::regclass)"})
+    @ValueSource(
+            strings = {
+                "nextval('invoices_id_seq')",
+                "nextval('ledger.invoices_id_seq'::regclass)",
+                "nextval(('invoices_id_seq'))",
+                "nextval(CAST('invoices_id_seq' AS regclass))"
+            })
     void defaultStaysBoundToItsSequence(String defaultSql) throws SQLException {
         client.execute(
                 "CREATE SCHEMA ledger; CREATE SCHEMA staging",

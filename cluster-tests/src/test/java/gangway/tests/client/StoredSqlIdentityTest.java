@@ -211,6 +211,55 @@ final class StoredSqlIdentityTest extends ClientTestBase {
                 .isIn("42703", "55000");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The text of a regclass value follows the session's path",
+            withExceptions = AssertionError.class)
+    void regclassTextFollowsTheSearchPathOfItsFunction() throws SQLException {
+        analyst.execute(
+                "CREATE TABLE shared.invoices (id int)",
+                "CREATE FUNCTION format_name(id oid) RETURNS text LANGUAGE sql SET search_path = shared AS 'SELECT id::regclass::text'");
+
+        analyst.assertRows("SELECT format_name('shared.invoices'::regclass)", "invoices");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A view does not record the columns that it reads through a function",
+            withExceptions = AssertionError.class)
+    void viewKeepsTheColumnThatItReadsThroughAFunction() throws SQLException {
+        analyst.execute(
+                "CREATE TABLE invoices (id int, tax int)",
+                "CREATE FUNCTION list_invoices() RETURNS SETOF invoices LANGUAGE sql AS 'TABLE invoices'",
+                "CREATE VIEW taxes AS SELECT tax FROM list_invoices()");
+
+        analyst.assertError("2BP01", "ALTER TABLE invoices DROP tax");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "NB4: the qualifier of a parameter is the function's present name",
+            withExceptions = SQLException.class)
+    void renamedFunctionKeepsItsQualifiedParameter() throws SQLException {
+        analyst.execute(
+                "CREATE FUNCTION add_one(x int) RETURNS int RETURN add_one.x + 1",
+                "ALTER FUNCTION add_one RENAME TO increment");
+
+        analyst.assertRows("SELECT increment(1)", "2");
+    }
+
+    @Test
+    void findsTheIndexOfAMaterializedViewByName() throws SQLException {
+        analyst.execute(
+                "CREATE MATERIALIZED VIEW copied AS TABLE charges", "CREATE INDEX by_amount ON copied (amount)");
+
+        analyst.execute("ALTER INDEX by_amount RENAME TO amounts");
+
+        analyst.assertRows(
+                "SELECT pg_get_indexdef('amounts'::regclass)",
+                "CREATE INDEX amounts ON finance.copied USING btree (amount)");
+    }
+
     /** Stores a function of schema {@code shared} with integer columns, as cluster version 1 does. */
     private void importOldFunction(String name, String sql, FunctionHeader.Result result, String... columnNames)
             throws SQLException {

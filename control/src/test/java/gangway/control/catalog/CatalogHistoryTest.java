@@ -141,6 +141,20 @@ final class CatalogHistoryTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Cluster version 1 records no earlier names", withExceptions = AssertionError.class)
+    void keepsTheNameBeforeARenameOfClusterVersion1() {
+        appendRows(TABLE_ID, 10, 0);
+        long timeMicros = catalog.history().clock().timeMicros();
+
+        commit(new CatalogChange.AlterTable(
+                catalog.getTable(TABLE_ID).definition().applyRename(new QualifiedName("public", "renamed"))));
+
+        assertThat(PastTables.findVersion(catalog, TABLE_ID, TABLE_NAME, timeMicros)
+                        .findName(timeMicros))
+                .isEqualTo(TABLE_NAME);
+    }
+
+    @Test
     void aCompactionThatDiscardsDeletedRowsEndsTheHistoryOrFailsForASnapshot() {
         appendRows(TABLE_ID, 10, 0);
         long timeMicros = catalog.history().clock().timeMicros();

@@ -22,6 +22,7 @@ import gangway.control.catalog.User;
 import gangway.control.catalog.View;
 import gangway.control.catalog.Worker;
 import gangway.coordinator.administration.UserChanges;
+import gangway.coordinator.ddl.SequenceDefaults;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.StatementAuditLog;
@@ -148,6 +149,9 @@ final class ManifestImporter {
                         0,
                         table.attributes().revokedOwnerPrivileges(),
                         table.attributes().lastValuesBySequenceId()));
+        if (transaction.getCatalog().findRelation(name) instanceof TableDefinition copy) {
+            SequenceDefaults.bindCopy(transaction, table.definition(), copy);
+        }
     }
 
     /** The original table may still exist, and {@code setval} finds a sequence by its name in the schema. */

@@ -26,6 +26,7 @@ import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,17 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
 
     /** Drops the index {@code name}, and returns false if there is none. */
     boolean tryDropIndex(ObjectName name) {
+        return tryAlterIndex(
+                name,
+                table -> dropConstraint(table, new AlterAction.DropConstraint(name.getName(), /* ifExists= */ false)));
+    }
+
+    boolean tryRenameIndex(ObjectName name, String newName) {
+        return tryAlterIndex(
+                name, table -> renameConstraint(table, new AlterAction.RenameConstraint(name.getName(), newName)));
+    }
+
+    private boolean tryAlterIndex(ObjectName name, Consumer<TableDefinition> action) {
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.searchTable(
                 name,
@@ -124,7 +136,7 @@ record ConstraintEditor(SessionState session, QueryRunner queries) {
                         ConstraintDefinitions.findConstraint(candidate, name.getName())));
         if (table != null) {
             view.getAccess().requireOwner(table);
-            dropConstraint(table, new AlterAction.DropConstraint(name.getName(), /* ifExists= */ false));
+            action.accept(table);
         }
         return table != null;
     }

@@ -146,6 +146,7 @@ final class HistoryStatements {
         view.getAccess().requireSchemaPrivilege(drop.name().schema(), Privilege.CREATE);
         transaction.addChange(new CatalogChange.UndropTable(
                 view.getCatalog().planTableCreation(dropped.definition().applyRename(drop.name()), history.owner())));
+        SequenceDefaults.bindUndropped(session, dropped.definition(), drop.timeMicros());
         return "UNDROP TABLE";
     }
 

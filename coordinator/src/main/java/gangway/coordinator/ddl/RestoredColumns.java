@@ -7,6 +7,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Epoch;
+import gangway.control.catalog.PastTables;
 import gangway.control.catalog.TableHistory;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.SessionState;
@@ -63,7 +64,7 @@ final class RestoredColumns {
         for (ColumnDefinition source : past.definition().columns()) {
             if (!usedSources.contains(source)) {
                 ColumnDefinition added = new ColumnDefinition(
-                        nextColumnId++, source.name(), source.type(), true, source.defaultSql(), null);
+                        nextColumnId++, source.name(), source.type(), true, bindDefault(source), null);
                 addSource(added, source);
                 if (past.tableId() == table.id()) {
                     links.add(new CatalogChange.LinkColumn(table.id(), added.id(), source.id()));
@@ -165,10 +166,28 @@ final class RestoredColumns {
                 column.name(),
                 earlier.type(),
                 /* isNullable= */ !isInPrimaryKey(column),
-                table.findSequence(column.id()) == null ? earlier.defaultSql() : null,
+                table.findSequence(column.id()) == null ? bindDefault(earlier) : null,
                 null);
         links.add(new CatalogChange.LinkColumn(table.id(), restored.id(), column.id()));
         return restored;
+    }
+
+    /** The default is that of the end of the column's epoch. A move of its sequence before then has rewritten it. */
+    private @Nullable String bindDefault(ColumnDefinition source) {
+        PastTables.Version version = PastTables.findEpochVersion(
+                session.getTransaction().getCatalog(),
+                past.tableId(),
+                past.table().timeMicros());
+        if (version == null || version.epoch().table() == null) {
+            return source.defaultSql();
+        }
+        return SequenceDefaults.bindPastDefault(
+                        session,
+                        source,
+                        table.id(),
+                        version.table().definition().name(),
+                        version.epoch().endMicros() - 1)
+                .defaultSql();
     }
 
     private boolean isInPrimaryKey(ColumnDefinition column) {

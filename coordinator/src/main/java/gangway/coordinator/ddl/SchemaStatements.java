@@ -57,7 +57,9 @@ public final class SchemaStatements {
             SchemaStatement statement, List<DataType> parameterTypes, List<@Nullable Object> parameters) {
         RelationCreator creator = new RelationCreator(session, queries);
         return switch (statement) {
-            case SchemaStatement.CreateTable create -> creator.createTable(create);
+            case SchemaStatement.CreateTable create ->
+                SequenceDependents.executeWithDependents(
+                        session, /* isCascade= */ false, () -> creator.createTable(create));
             case SchemaStatement.CreateTableAs create -> creator.createTableAs(create, parameterTypes, parameters);
             case SchemaStatement.CreateView create -> new ViewCreator(session, queries).createView(create);
             case SchemaStatement.CreateMaterializedView create ->
@@ -69,17 +71,20 @@ public final class SchemaStatements {
             case SchemaStatement.CreateSchema create -> createSchema(create);
             case SchemaStatement.CreateIndex create -> createIndex(create);
             case SchemaStatement.Drop drop ->
-                SequenceDefaults.executeWithDependents(transaction, drop.isCascade(), () -> dropObjects(drop));
+                SequenceDependents.executeWithDependents(session, drop.isCascade(), () -> dropObjects(drop));
             case SchemaStatement.Alter alter ->
-                SequenceDefaults.executeWithDependents(
-                        transaction,
+                SequenceDependents.executeWithDependents(
+                        session,
                         Iterables.any(
                                 alter.actions(),
                                 action -> action instanceof AlterAction.DropColumn drop && drop.isCascade()),
                         () -> alterObject(alter));
             case SchemaStatement.Truncate truncate -> truncateTables(truncate);
             case SchemaStatement.HistoryStatement history ->
-                new HistoryStatements(session).executeStatement(history, queries);
+                SequenceDependents.executeWithDependents(
+                        session,
+                        /* isCascade= */ false,
+                        () -> new HistoryStatements(session).executeStatement(history, queries));
             case SchemaStatement.Comment comment -> setComment(comment);
             case SchemaStatement.Maintain maintain -> new TableMaintenance(session, queries).maintainTables(maintain);
         };
@@ -199,6 +204,11 @@ public final class SchemaStatements {
     }
 
     private String alterObject(SchemaStatement.Alter statement) {
+        if (statement.kind() == ObjectKind.INDEX
+                && statement.actions().getFirst() instanceof AlterAction.Rename(String newName)
+                && new ConstraintEditor(session, queries).tryRenameIndex(statement.name(), newName)) {
+            return "ALTER INDEX";
+        }
         if ((statement.kind() == ObjectKind.TABLE || statement.kind() == ObjectKind.MATERIALIZED_VIEW)
                 && statement.actions().stream().anyMatch(LayoutStatement::changesLayout)) {
             CatalogView view = session.getCatalogView();

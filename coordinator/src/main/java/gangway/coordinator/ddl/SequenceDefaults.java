@@ -1,17 +1,14 @@
 package gangway.coordinator.ddl;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.Table;
+import gangway.control.catalog.PastTables;
 import gangway.coordinator.pgcatalog.SequenceNames;
+import gangway.coordinator.pgcatalog.SequenceReference;
 import gangway.coordinator.pgcatalog.SequenceRows;
 import gangway.coordinator.pgcatalog.SequenceRows.SequenceEntry;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.ColumnSequence;
@@ -20,17 +17,13 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SqlParser;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the defaults that name a sequence to it, and keeps them bound when the sequence is moved or dropped. */
-final class SequenceDefaults {
+/** Binds the new defaults that name a sequence to it. {@link SequenceDependents} keeps them bound. */
+public final class SequenceDefaults {
     private SequenceDefaults() {}
 
     /**
@@ -57,126 +50,92 @@ final class SequenceDefaults {
     /** Gives each sequence name in the new default of {@code column} its schema. The catalog need not have {@code table} yet. */
     static ColumnDefinition bindNames(ColumnDefinition column, TableDefinition table, CatalogView view) {
         return SequenceNames.mapNames(column, text -> {
-            ObjectName name = SqlParser.parseQualifiedName(text);
-            return SequenceRows.listEntries(table)
-                    .filter(entry -> entry.sequence().name().equals(name.getName()) && isInSchemaOf(name, table.name()))
+            SequenceEntry entry = SequenceReference.parseStoredText(text).stream()
+                    .flatMap(reference ->
+                            SequenceRows.listEntries(table).filter(own -> reference.matchesEntry(own, table.name())))
                     .findFirst()
                     .orElseGet(() -> {
-                        SequenceEntry entry = SequenceRows.findSequence(view, name)
+                        SequenceEntry other = SequenceRows.findSequence(view, text)
                                 .orElseThrow(() -> SequenceRows.createMissingError(text));
                         // The default keeps the owner from dropping the sequence.
-                        SequenceRows.requireUsage(view.getAccess(), entry.table());
-                        return entry;
-                    })
-                    .formatName();
+                        SequenceRows.requireUsage(view.getAccess(), other.table());
+                        return other;
+                    });
+            return SequenceReference.formatEntry(view.getCatalog(), entry);
         });
     }
 
-    private static boolean isInSchemaOf(ObjectName name, QualifiedName tableName) {
-        return name.getQualifier() == null || tableName.schema().equals(name.getQualifier());
+    /** Binds the defaults of {@code dropped}, which the transaction has brought back, to the sequences that they had before {@code dropMicros}. */
+    static void bindUndropped(SessionState session, TableDefinition dropped, long dropMicros) {
+        Transaction transaction = session.getTransaction();
+        mapColumns(
+                transaction,
+                transaction.getCatalog().getTable(dropped.id()).definition(),
+                column -> bindPastDefault(session, column, dropped.id(), dropped.name(), dropMicros - 1));
     }
 
-    /** Runs {@code statement}, and then updates the defaults on the sequences that it has moved or dropped. */
-    @SuppressWarnings("ReferenceEquality") // An equal change may occur twice.
-    static String executeWithDependents(Transaction transaction, boolean isCascade, Supplier<String> statement) {
-        Catalog before = transaction.getCatalog();
-        CatalogChange earlierChange =
-                Iterables.getLast(transaction.captureView().changes(), null);
-        String tag = statement.get();
-        List<Long> relationIds = new ArrayList<>();
-        for (CatalogChange change : transaction.captureView().changes().reversed()) {
-            if (change == earlierChange) {
-                break;
+    /** Binds the default that {@code column} had at {@code timeMicros}, when its table had {@code pastName}, to its sequences of that time. */
+    static ColumnDefinition bindPastDefault(
+            SessionState session, ColumnDefinition column, long tableId, QualifiedName pastName, long timeMicros) {
+        Catalog catalog = session.getTransaction().getCatalog();
+        Function<TableDefinition, @Nullable QualifiedName> findPastName = table -> {
+            if (table.id() == tableId) {
+                return pastName;
             }
-            if (change instanceof CatalogChange.DropRelation drop) {
-                relationIds.add(drop.relationId());
-            } else if (change instanceof CatalogChange.AlterTable alter) {
-                relationIds.add(alter.definition().id());
-            } else if (change instanceof CatalogChange.RenameSchema rename) {
-                relationIds.addAll(before.getRelationIdsInSchema(rename.name()).values());
+            PastTables.Version version = PastTables.findEpochVersion(catalog, table.id(), timeMicros);
+            return version == null ? null : version.findName(timeMicros);
+        };
+        return SequenceNames.mapNames(column, text -> {
+            SequenceReference reference =
+                    SequenceReference.parseStoredText(text).orElse(null);
+            if (reference == null || reference.schema() == null) {
+                return text;
             }
-        }
-        Map<String, Optional<String>> newNames = new HashMap<>();
-        for (long relationId : relationIds) {
-            TableDefinition table = before.findTable(relationId);
-            if (table != null) {
-                SequenceRows.listEntries(table).forEach(entry -> {
-                    String newName = findNewName(entry, transaction.getCatalog());
-                    if (!entry.formatName().equals(newName)) {
-                        newNames.put(entry.formatName(), Optional.ofNullable(newName));
-                    }
-                });
+            List<SequenceEntry> matches = new SequenceReference(null, reference.name(), null)
+                    .listMatches(catalog).stream()
+                            .filter(entry -> findPastName.apply(entry.table()) instanceof QualifiedName name
+                                    && reference.matchesEntry(entry, name))
+                            .toList();
+            if (matches.size() == 1) {
+                return SequenceReference.formatEntry(catalog, matches.getFirst());
             }
-        }
-        if (!newNames.isEmpty()) {
-            for (Table table : transaction.getCatalog().tables().values()) {
-                updateDefaults(transaction, table.definition(), before, newNames, isCascade);
+            if (reference.listMatches(catalog).isEmpty()) {
+                // A later UNDROP may bring the sequence back.
+                return text;
             }
-        }
-        return tag;
+            session.sendNotice(
+                    "the name '%s' may now belong to another sequence, so the default of column \"%s\" fails until you run SET DEFAULT"
+                            .formatted(text, column.name()));
+            return reference.formatWithTable("(unknown)");
+        });
     }
 
-    private static @Nullable String findNewName(SequenceEntry entry, Catalog catalog) {
-        TableDefinition table = catalog.findTable(entry.table().id());
-        return table == null
-                ? null
-                : SequenceRows.listEntries(table)
-                        .filter(other ->
-                                other.sequence().name().equals(entry.sequence().name()))
-                        .findFirst()
-                        .map(SequenceEntry::formatName)
-                        .orElse(null);
+    /** Binds the defaults of {@code copy} that name a sequence of {@code original} to the copy's sequence with the same id. */
+    public static void bindCopy(Transaction transaction, TableDefinition original, TableDefinition copy) {
+        mapColumns(
+                transaction,
+                copy,
+                column -> SequenceNames.mapNames(
+                        column,
+                        text -> SequenceReference.parseStoredText(text).stream()
+                                .flatMap(reference -> SequenceRows.listEntries(original)
+                                        .filter(entry -> reference.matchesEntry(entry, original.name())))
+                                .flatMap(saved -> SequenceRows.listEntries(copy)
+                                        .filter(entry -> entry.sequence().id()
+                                                == saved.sequence().id()))
+                                .findFirst()
+                                .map(SequenceEntry::formatName)
+                                .orElse(text)));
     }
 
-    /** {@code newNames} has an empty value for a dropped sequence. */
-    private static void updateDefaults(
-            Transaction transaction,
-            TableDefinition table,
-            Catalog before,
-            Map<String, Optional<String>> newNames,
-            boolean isCascade) {
-        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-        for (int index = 0; index < columns.size(); index++) {
-            ColumnDefinition column = columns.get(index);
-            List<String> affectedNames = new ArrayList<>();
-            ColumnDefinition newColumn = SequenceNames.mapNames(column, text -> {
-                String name = qualifyName(before, table, text);
-                if (!newNames.containsKey(name)) {
-                    return text;
-                }
-                affectedNames.add(name);
-                return requireNonNull(newNames.get(name)).orElse(text);
-            });
-            for (String name : affectedNames) {
-                if (Objects.equals(newNames.get(name), Optional.empty())) {
-                    if (!isCascade) {
-                        throw new SqlException(
-                                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                                "cannot drop sequence %s, because the default of column \"%s\" of table %s depends on it"
-                                        .formatted(name, column.name(), table.name()),
-                                "Drop that default first, or use DROP ... CASCADE.");
-                    }
-                    newColumn = column.withDefault(null);
-                }
-                columns.set(index, newColumn);
-            }
-        }
+    static void mapColumns(Transaction transaction, TableDefinition table, UnaryOperator<ColumnDefinition> mapping) {
+        List<ColumnDefinition> columns = table.columns().stream().map(mapping).toList();
         if (!columns.equals(table.columns())) {
             transaction.addChange(new CatalogChange.AlterTable(table.applyLayout(columns, table.clusterKeys())));
         }
     }
 
-    /** Returns a stored name as {@link SequenceEntry#formatName} spells it, or unchanged if it is ambiguous or malformed. */
-    private static String qualifyName(Catalog catalog, TableDefinition table, String text) {
-        try {
-            ObjectName name = SqlParser.parseQualifiedName(text);
-            return name.getQualifier() != null
-                    ? SequenceRows.formatName(name.getQualifier(), name.getName())
-                    : SequenceNames.findUnbound(catalog, table, text)
-                            .map(SequenceEntry::formatName)
-                            .orElse(text);
-        } catch (SqlException _) {
-            return text;
-        }
+    private static boolean isInSchemaOf(ObjectName name, QualifiedName tableName) {
+        return name.getQualifier() == null || tableName.schema().equals(name.getQualifier());
     }
 }

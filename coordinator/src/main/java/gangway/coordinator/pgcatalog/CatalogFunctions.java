@@ -2,6 +2,7 @@ package gangway.coordinator.pgcatalog;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -12,6 +13,7 @@ import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableConstraint;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.analysis.TypeNames;
 import gangway.sql.syntax.ObjectName;
@@ -265,6 +267,18 @@ public final class CatalogFunctions {
                 });
     }
 
+    private Optional<Integer> findIndexOid(ObjectName name) {
+        return Optional.ofNullable(view.searchTable(
+                        name,
+                        table -> Iterables.any(
+                                table.constraints(),
+                                constraint -> constraint.name().equals(name.getName())
+                                        && (constraint instanceof TableConstraint.Key
+                                                || constraint instanceof TableConstraint.Index))))
+                .map(table -> Oids.getNamedPartOid(
+                        view.getCatalog(), Oids.getRelationOid(table.id()), "index", name.getName()));
+    }
+
     private Optional<Integer> findOid(String identifierType, String text) {
         if (identifierType.equals("regtype")) {
             return findType(SqlParser.parseTypeName(text)).map(DataType::getOid);
@@ -274,7 +288,8 @@ public final class CatalogFunctions {
             case "regclass" ->
                 Optional.ofNullable(view.searchRelation(name))
                         .map(relation -> Oids.getRelationOid(view.getCatalog(), relation.name()))
-                        .or(() -> SequenceRows.findSequence(view, name).map(entry -> entry.getOid(view.getCatalog())));
+                        .or(() -> SequenceRows.findSequence(view, name).map(entry -> entry.getOid(view.getCatalog())))
+                        .or(() -> findIndexOid(name));
             case "regnamespace" ->
                 Optional.of(Oids.getSchemaOid(objects.getCatalog(), name.getName()))
                         .filter(schemasByOid.get()::containsKey);

@@ -117,6 +117,10 @@ record CatalogObjects(ScanRequest request) {
         }
     }
 
+    AccessControl getAccess() {
+        return request.access();
+    }
+
     Catalog getCatalog() {
         return request.catalog();
     }

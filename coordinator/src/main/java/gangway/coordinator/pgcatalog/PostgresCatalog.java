@@ -122,6 +122,7 @@ public final class PostgresCatalog {
                         RelationRows.listDependencies(objects),
                         FunctionRows.listDependencies(objects),
                         SequenceRows.listDependencies(objects),
+                        SequenceRows.listDefaultDependencies(objects),
                         ExtensionRows.listMembers(objects));
             case "pg_init_privs" -> ExtensionRows.listInitialPrivileges(objects);
             case "pg_extension" -> ExtensionRows.listExtensions();

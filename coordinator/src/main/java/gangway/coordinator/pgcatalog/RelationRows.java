@@ -145,7 +145,10 @@ final class RelationRows {
                                         objects.getCatalog(), column.owner().oid(), column.number()))
                         .set("adrelid", column.owner().oid())
                         .set("adnum", column.number())
-                        .set("adbin", column.findDefaultText()));
+                        .set(
+                                "adbin",
+                                SequenceRows.findQualifiedDefault(
+                                        objects, column.owner().relation(), column.definition())));
     }
 
     static Stream<CatalogRow> listNotNullConstraints(CatalogObjects objects) {

@@ -1,5 +1,7 @@
 package gangway.coordinator.pgcatalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -14,10 +16,12 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.sql.syntax.ObjectName;
 import gangway.sql.syntax.SqlParser;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.regex.Pattern;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +44,6 @@ public final class SequenceRows {
         }
     }
 
-    /** A default that is one call on a name with a schema, which PostgreSQL shows with a cast. */
-    private static final Pattern BOUND_CALL = Pattern.compile("^(nextval\\('[^']*\\.[^']*')\\)$");
-
     private SequenceRows() {}
 
     public static String formatName(String schema, String name) {
@@ -51,9 +52,15 @@ public final class SequenceRows {
 
     /** Throws 42501 unless {@code access} may take values of the sequences of {@code table}. */
     public static void requireUsage(AccessControl access, TableDefinition table) {
-        if ((!access.isOwner(table) || access.isReadOnly()) && !access.hasPrivilege(table, Privilege.UPDATE)) {
+        if (!hasUsage(access, table)) {
             access.requirePrivilege(table, Privilege.INSERT);
         }
+    }
+
+    public static boolean hasUsage(AccessControl access, TableDefinition table) {
+        return (access.isOwner(table) && !access.isReadOnly())
+                || access.hasPrivilege(table, Privilege.UPDATE)
+                || access.hasPrivilege(table, Privilege.INSERT);
     }
 
     public static SqlException createMissingError(Object name) {
@@ -63,10 +70,24 @@ public final class SequenceRows {
     /** Returns the sequence that the first argument identifies, by name or by identifier. */
     public static SequenceEntry requireSequence(CatalogView view, FunctionArguments arguments) {
         return (arguments.isString(0)
-                        ? findSequence(view, SqlParser.parseQualifiedName(arguments.getString(0)))
+                        ? findSequence(view, arguments.getString(0))
                         : findSequence(view.getCatalog(), arguments.getInt(0)))
                 .orElseThrow(
                         () -> createMissingError(arguments.isString(0) ? arguments.getString(0) : arguments.getInt(0)));
+    }
+
+    /** {@code text} is a name, or a {@link SequenceReference}. */
+    public static Optional<SequenceEntry> findSequence(CatalogView view, String text) {
+        SequenceReference reference = SequenceReference.parseText(text);
+        if (reference.schema() == null || reference.tableName() == null) {
+            return findSequence(view, SqlParser.parseQualifiedName(text));
+        }
+        return view.searchRelation(new ObjectName(List.of(reference.schema(), reference.tableName()), 0))
+                        instanceof TableDefinition table
+                ? listEntries(table)
+                        .filter(entry -> entry.sequence().name().equals(reference.name()))
+                        .findFirst()
+                : Optional.empty();
     }
 
     public static Optional<SequenceEntry> findSequence(CatalogView view, ObjectName name) {
@@ -92,24 +113,69 @@ public final class SequenceRows {
         return sequence == null ? null : new SequenceEntry(table, sequence);
     }
 
-    /** Returns the default that the catalogs show. An identity column has none. */
+    /**
+     * Returns the default that the catalogs show. An identity column has none. Only that of a serial column has the cast to
+     * {@code regclass}, by which it declares its sequence in a dump.
+     */
     static @Nullable String findDefaultText(Relation relation, ColumnDefinition column) {
         SequenceEntry entry = findSequence(relation, column);
         if (entry != null && entry.sequence().kind() == ColumnSequence.Kind.SERIAL) {
             return "nextval('%s'::regclass)".formatted(entry.formatName().replace("'", "''"));
         }
-        return column.defaultSql() == null ? null : formatDefault(column.defaultSql());
+        return column.defaultSql();
     }
 
     /** Returns whether the bound default of {@code column} is the one that its own sequence implies. */
     public static boolean isOwnDefault(TableDefinition table, ColumnDefinition column) {
         return column.defaultSql() != null
                 && findSequence(table, column) != null
-                && formatDefault(column.defaultSql()).equals(findDefaultText(table, column.withDefault(null)));
+                && column.defaultSql()
+                        .equals(SequenceNames.mapNames(
+                                requireNonNullElse(findDefaultText(table, column.withDefault(null)), ""),
+                                UnaryOperator.identity()));
     }
 
-    private static String formatDefault(String sql) {
-        return BOUND_CALL.matcher(sql).replaceFirst("$1::regclass)");
+    /** Like {@link #findDefaultText}, with a schema in each unambiguous name, because a dump has no search path. */
+    static @Nullable String findQualifiedDefault(CatalogObjects objects, Relation relation, ColumnDefinition column) {
+        return !(relation instanceof TableDefinition table) || column.defaultSql() == null
+                ? findDefaultText(relation, column)
+                : SequenceNames.mapNames(
+                        column.defaultSql(),
+                        text -> SequenceNames.findUnambiguous(objects.getAccess(), table, text)
+                                .map(entry -> SequenceReference.formatEntry(objects.getCatalog(), entry))
+                                .orElse(text));
+    }
+
+    /** Makes pg_dump write each sequence before the defaults that name it. That of a serial column is part of its table. */
+    static Stream<CatalogRow> listDefaultDependencies(CatalogObjects objects) {
+        Catalog catalog = objects.getCatalog();
+        List<CatalogRow> rows = new ArrayList<>();
+        for (Table stored : catalog.tables().values()) {
+            TableDefinition table = stored.definition();
+            for (ColumnDefinition column : table.columns()) {
+                var _ = SequenceNames.mapNames(column, text -> {
+                    SequenceNames.findUnambiguous(objects.getAccess(), table, text)
+                            .ifPresent(entry -> rows.add(new CatalogRow()
+                                    .set("classid", objects.getSystemTableOid("pg_attrdef"))
+                                    .set(
+                                            "objid",
+                                            Oids.getPartOid(
+                                                    catalog,
+                                                    Oids.getRelationOid(table.id()),
+                                                    table.getColumnIndex(column.id()) + 1))
+                                    .set("refclassid", objects.getSystemTableOid("pg_class"))
+                                    .set(
+                                            "refobjid",
+                                            entry.sequence().kind() == ColumnSequence.Kind.SERIAL
+                                                    ? Oids.getRelationOid(
+                                                            entry.table().id())
+                                                    : entry.getOid(catalog))
+                                    .set("deptype", "n")));
+                    return text;
+                });
+            }
+        }
+        return rows.stream();
     }
 
     /** Returns {@code ALWAYS} or {@code BY DEFAULT} for an identity column, and otherwise null. */

@@ -24,7 +24,7 @@ final class OwnerContext implements EvaluationContext {
     OwnerContext(SessionState session, EvaluationContext statement, CatalogView ownerView) {
         this.statement = statement;
         this.ownerView = ownerView;
-        sequences = new SequenceFunctions(session, ownerView, null);
+        sequences = new SequenceFunctions(session, ownerView, null, /* isSingleRow= */ false);
         catalogFunctions = new CatalogFunctions(ownerView);
         SessionValues sessionValues = statement.getSession();
         String owner = ownerView.getAccess().identity().team();

@@ -77,7 +77,13 @@ public final class QueryRunner {
 
     /** Returns the context of a statement that evaluates the defaults of {@code writtenTable}. */
     EvaluationContext createContext(CatalogView view, @Nullable TableDefinition writtenTable) {
-        EvaluationContext context = new StatementContext(session, directory, view, writtenTable);
+        return createContext(view, writtenTable, /* isSingleRow= */ false);
+    }
+
+    private EvaluationContext createContext(
+            CatalogView view, @Nullable TableDefinition writtenTable, boolean isSingleRow) {
+        EvaluationContext context = new StatementContext(
+                session, directory, view, new SequenceFunctions(session, view, writtenTable, isSingleRow));
         return view.isOwnerView() ? new OwnerContext(session, context, view) : context;
     }
 
@@ -186,7 +192,10 @@ public final class QueryRunner {
     private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView sessionView) {
         CatalogView view = query.selectView(session, sessionView);
         PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
-        EvaluationContext context = createContext(view, target == null ? null : target.table());
+        EvaluationContext context = createContext(
+                view,
+                target == null ? null : target.table(),
+                query.literalRows() == null && query.prepared().evaluatesOneRow());
         PastResolver resolver = new PastResolver(session, view, context, parameters);
         AnalyzedQuery currentQuery = query.isCurrent(resolver)
                 ? query

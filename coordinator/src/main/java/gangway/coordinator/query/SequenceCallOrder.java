@@ -19,7 +19,12 @@ final class SequenceCallOrder {
     }
 
     private final Map<SequenceKey, Calls> callsByKey = new HashMap<>();
+    private final boolean isSingleRow;
     private boolean areAllRead;
+
+    SequenceCallOrder(boolean isSingleRow) {
+        this.isSingleRow = isSingleRow;
+    }
 
     synchronized void recordChange(long tableId, int sequenceId, int valueCount) {
         Calls calls = getCalls(tableId, sequenceId);
@@ -48,7 +53,7 @@ final class SequenceCallOrder {
     }
 
     private void checkCalls(Calls calls) {
-        if (calls.hasSkippedValue && (calls.isRead || areAllRead)) {
+        if (!isSingleRow && calls.hasSkippedValue && (calls.isRead || areAllRead)) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "currval or lastval in a statement that takes several values of that sequence is not supported",

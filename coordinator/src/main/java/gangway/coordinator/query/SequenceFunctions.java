@@ -22,10 +22,12 @@ final class SequenceFunctions {
     private final SessionState session;
     private final CatalogView view;
     private final @Nullable TableDefinition writtenTable;
-    private final SequenceCallOrder callOrder = new SequenceCallOrder();
+    private final SequenceCallOrder callOrder;
     private final Map<Object, SequenceEntry> entriesByArgument = new HashMap<>();
 
-    SequenceFunctions(SessionState session, CatalogView view, @Nullable TableDefinition writtenTable) {
+    SequenceFunctions(
+            SessionState session, CatalogView view, @Nullable TableDefinition writtenTable, boolean isSingleRow) {
+        callOrder = new SequenceCallOrder(isSingleRow);
         this.session = session;
         this.view = view;
         this.writtenTable = writtenTable;
@@ -94,7 +96,7 @@ final class SequenceFunctions {
         if (writtenTable != null
                 && arguments.values().getFirst() instanceof String name
                 && SequenceNames.isUnbound(writtenTable, name)) {
-            return SequenceNames.findUnbound(view.getCatalog(), writtenTable, name)
+            return SequenceNames.findUnbound(view.getAccess(), writtenTable, name, view.getSearchPath())
                     .orElseThrow(() -> SequenceRows.createMissingError(name));
         }
         return SequenceRows.requireSequence(view, arguments);

@@ -10,7 +10,6 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.expression.EvaluationContext;
 import gangway.expression.SessionValues;
-import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,11 +25,8 @@ final class StatementContext implements EvaluationContext {
     private @Nullable CatalogFunctions catalogFunctions;
 
     StatementContext(
-            SessionState session,
-            SessionDirectory directory,
-            CatalogView view,
-            @Nullable TableDefinition writtenTable) {
-        sequenceFunctions = new SequenceFunctions(session, view, writtenTable);
+            SessionState session, SessionDirectory directory, CatalogView view, SequenceFunctions sequenceFunctions) {
+        this.sequenceFunctions = sequenceFunctions;
         this.session = session;
         this.directory = directory;
         this.view = view;

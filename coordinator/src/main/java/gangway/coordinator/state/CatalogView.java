@@ -332,7 +332,7 @@ public final class CatalogView implements RelationResolver {
     }
 
     public Stream<TableDefinition> listTables(String schema) {
-        return getCatalog().getRelationIdsInSchema(schema).values().stream()
+        return getCatalog().getRelationIdsInSchema(resolveAlias(schema)).values().stream()
                 .flatMap(relationId -> Stream.ofNullable(getCatalog().findTable(relationId)));
     }
 }

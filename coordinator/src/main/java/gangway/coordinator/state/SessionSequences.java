@@ -10,15 +10,19 @@ import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Table;
+import gangway.control.ticket.RequestKey;
+import gangway.control.ticket.RequestRecord;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.plan.catalog.ColumnSequence;
 import gangway.plan.catalog.TableDefinition;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +47,19 @@ public final class SessionSequences {
     /** The committed {@code nextColumnId}, which a restart raises, of each table before the transaction called {@code nextval} on it. */
     private final Map<Long, Integer> nextColumnIdsByTableId = new HashMap<>();
 
+    private @Nullable SequenceKey latestKey;
+
+    /** The values that one transaction has taken since the calls of {@code setval} with {@code effectKeys}, while no other took any. */
+    private record ExclusiveRange(Set<RequestKey> effectKeys, long lastValue) {}
+
+    private Map<SequenceKey, ExclusiveRange> ranges = new HashMap<>();
+
+    /** The ranges of the latest transaction that had any, if it has certainly not committed. Its retry may take them again. */
+    private Map<SequenceKey, ExclusiveRange> abandonedRanges = new HashMap<>();
+
+    /** The sequences that are past the value of a {@code setval} that the transaction has skipped. */
+    private final Set<SequenceKey> staleKeys = new HashSet<>();
+
     private long setCount;
     private long readCount;
 
@@ -52,14 +69,32 @@ public final class SessionSequences {
 
     /** Returns the next {@code count} values of a sequence of {@code table}, as the transaction sees it. */
     public long[] reserveValues(Table table, ColumnSequence sequence, int count) {
+        SequenceKey key = new SequenceKey(table.getId(), sequence.id());
+        requireCurrent(key, sequence);
         long[] values = LongStream.iterate(reserveRange(table, sequence, count), value -> value + sequence.increment())
                 .limit(count)
                 .toArray();
         synchronized (this) {
             latestValue = values[count - 1];
-            currentValues.put(new SequenceKey(table.getId(), sequence.id()), latestValue);
+            latestKey = key;
+            currentValues.put(key, latestValue);
+            ranges.computeIfPresent(
+                    key,
+                    (_, range) -> range.lastValue() + sequence.increment() == values[0]
+                            ? new ExclusiveRange(range.effectKeys(), values[count - 1])
+                            : null);
         }
         return values;
+    }
+
+    private synchronized void requireCurrent(SequenceKey key, ColumnSequence sequence) {
+        if (staleKeys.contains(key) && findUncommittedValues(key) == null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "an earlier run of this request id has called setval on sequence \"%s\", and the values that were taken since may be in use"
+                            .formatted(sequence.name()),
+                    "If that run has ended without a commit, and no row needs those values, use a new request id.");
+        }
     }
 
     /** Precedes {@code nextval}, whose value the transaction must not store after a concurrent restart of the sequence. */
@@ -128,37 +163,107 @@ public final class SessionSequences {
             }
             if (isUsed) {
                 currentValues.put(key, value);
+                if (key.equals(latestKey)) {
+                    latestValue = value;
+                }
             }
         }
     }
 
-    /** Commits at once, and at most once for a request id, because a second time would repeat the values taken since. */
+    /** Commits at once. A later run of a request id does not call it again if that could repeat the values that others took since. */
     private void commitValue(Table table, ColumnSequence sequence, long lastValue) {
         RequestIds requestIds = session.getRequestIds();
         if (requestIds.hasCommittedId()) {
             return;
         }
+        SequenceKey key = new SequenceKey(table.getId(), sequence.id());
+        RequestRecord effect =
+                requestIds.createEffectRecord("setval %s %s %s".formatted(table.getId(), sequence.id(), lastValue));
+        Long previousValue = findCommittedValue(key);
+        boolean isSet = true;
+        try {
+            session.getTransaction()
+                    .commitSeparately(createChange(key, lastValue), table.getId(), Privilege.UPDATE, effect);
+        } catch (SqlException exception) {
+            if (exception.getState() != SqlState.UNIQUE_VIOLATION || effect == null) {
+                throw exception;
+            }
+            session.synchronizeCatalog();
+            previousValue = findCommittedValue(key);
+            isSet = tryRepeatValue(key, sequence, effect, previousValue, lastValue);
+        }
+        synchronized (this) {
+            ExclusiveRange range = ranges.remove(key);
+            if (!isSet) {
+                staleKeys.add(key);
+            } else if (effect != null) {
+                staleKeys.remove(key);
+                Set<RequestKey> effectKeys = new HashSet<>(effect.keys());
+                if (range != null && Objects.equals(previousValue, range.lastValue())) {
+                    effectKeys.addAll(range.effectKeys());
+                }
+                ranges.put(key, new ExclusiveRange(effectKeys, lastValue));
+            }
+        }
+    }
+
+    /** Follows an earlier run's {@code effect}. Returns whether the sequence has been moved from {@code previousValue} to {@code lastValue}. */
+    private boolean tryRepeatValue(
+            SequenceKey key,
+            ColumnSequence sequence,
+            RequestRecord effect,
+            @Nullable Long previousValue,
+            long lastValue) {
+        long position = previousValue == null ? sequence.advanceValue(sequence.start(), -1) : previousValue;
+        if (position == lastValue) {
+            return true;
+        }
+        ExclusiveRange abandoned;
+        synchronized (this) {
+            abandoned = abandonedRanges.remove(key);
+        }
+        boolean isForward = Long.compare(lastValue, position) == Long.signum(sequence.increment());
+        if (!isForward
+                && (abandoned == null
+                        || abandoned.lastValue() != position
+                        || !abandoned.effectKeys().containsAll(effect.keys()))) {
+            return false;
+        }
         try {
             session.getTransaction()
                     .commitSeparately(
-                            createChange(new SequenceKey(table.getId(), sequence.id()), lastValue),
-                            table.getId(),
+                            new CatalogChange.AlterRelationAttributes(
+                                    key.tableId(),
+                                    new AttributeChange.AdvanceSequence(key.sequenceId(), previousValue, lastValue)),
+                            key.tableId(),
                             Privilege.UPDATE,
-                            requestIds.createEffectRecord(
-                                    "setval %s %s %s".formatted(table.getId(), sequence.id(), lastValue)));
+                            null);
+            return true;
         } catch (SqlException exception) {
-            if (exception.getState() != SqlState.UNIQUE_VIOLATION) {
+            if (exception.getState() != SqlState.SERIALIZATION_FAILURE) {
                 throw exception;
             }
-            // The sequence may have been restarted since a failed transaction made this call.
             session.synchronizeCatalog();
-            Table latest = getControlPlane().getCatalog().tables().getOrDefault(table.getId(), table);
-            Long latestLastValue = latest.attributes().lastValuesBySequenceId().get(sequence.id());
-            if (latestLastValue != null
-                    && Long.compare(lastValue, latestLastValue) == Long.signum(sequence.increment())) {
-                skipValues(latest, sequence, lastValue);
+            if (Objects.equals(findCommittedValue(key), previousValue)) {
+                throw exception;
             }
+            if (isForward) {
+                skipValues(getControlPlane().getCatalog().getTable(key.tableId()), sequence, lastValue);
+            }
+            return false;
         }
+    }
+
+    private @Nullable Long findCommittedValue(SequenceKey key) {
+        Table table = getControlPlane().getCatalog().tables().get(key.tableId());
+        return table == null
+                ? null
+                : table.attributes().lastValuesBySequenceId().get(key.sequenceId());
+    }
+
+    /** Follows a commit that has or may have succeeded, whose rows have the values that the transaction took. */
+    synchronized void retainValues() {
+        ranges.clear();
     }
 
     /** Returns the number of calls of {@code setval}. */
@@ -175,12 +280,18 @@ public final class SessionSequences {
     public synchronized void forgetValues() {
         currentValues.clear();
         latestValue = null;
+        latestKey = null;
     }
 
     /** Follows the commit, the rollback or the restart of a transaction. */
     public synchronized void endTransaction() {
         uncommittedValues.clear();
         nextColumnIdsByTableId.clear();
+        staleKeys.clear();
+        if (!ranges.isEmpty()) {
+            abandonedRanges = ranges;
+            ranges = new HashMap<>();
+        }
     }
 
     /** Follows a rollback to a savepoint. */

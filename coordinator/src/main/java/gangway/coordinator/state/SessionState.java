@@ -204,7 +204,11 @@ public final class SessionState implements StatementRecorder.Source {
             RequestRecord request = requestIds.createRecord();
             transaction.commit(
                     request, request != null || transaction.hasChanges() ? recorder.prepareCommit() : List.of());
+            sequences.retainValues();
         } catch (SqlException exception) {
+            if (exception.getState() != SqlState.SERIALIZATION_FAILURE) {
+                sequences.retainValues();
+            }
             if (hasSchema != hasCommittedTemporarySchema
                     && exception.getError().state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
                 // The session could no longer tell whether it has lost its temporary schema.

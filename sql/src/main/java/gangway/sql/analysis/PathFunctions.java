@@ -12,6 +12,7 @@ import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.text.SqlQuoting;
+import gangway.plan.catalog.QualifiedName;
 import gangway.sql.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,8 @@ final class PathFunctions {
         List<Expression.Case.Branch> branches = new ArrayList<>();
         branches.add(new Expression.Case.Branch(
                 FunctionRegistry.resolveOperator("!~", name, new Constant(UNQUALIFIED_NAME, DataType.TEXT)), name));
-        for (String schema : addSystemSchema(path)) {
+        // The stored path has no position for the temporary schema. As the last one, it hides nothing.
+        for (String schema : QueryNodes.concatenate(addSystemSchema(path), List.of(QualifiedName.TEMPORARY_SCHEMA))) {
             Expression candidate = addSchema(schema, name);
             branches.add(new Expression.Case.Branch(
                     new Expression.Not(

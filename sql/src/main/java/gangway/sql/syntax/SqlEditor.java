@@ -65,18 +65,37 @@ public final class SqlEditor {
         replaceTokens(index, index, "'" + value.replace("'", "''") + "'");
     }
 
-    /** Maps each string literal that is the first argument of a sequence function, and removes its cast to {@code regclass}. */
+    /** Maps each string literal that is the first argument of a sequence function, and removes its parentheses and its cast to {@code regclass}. */
     public void replaceSequenceNames(UnaryOperator<String> mapping) {
-        for (int index = 2; index < tokens.size(); index++) {
-            int lastIndex =
-                    getSyntax(index + 1).equals("::") && getSyntax(index + 2).equals("regclass") ? index + 2 : index;
-            if (tokens.get(index).kind() == Token.Kind.STRING
-                    && getSyntax(index - 1).equals("(")
-                    && Set.of("nextval", "currval", "setval")
-                            .contains(tokens.get(index - 2).value())
-                    && Set.of(")", ",").contains(getSyntax(lastIndex + 1))) {
+        for (int firstIndex = 2; firstIndex < tokens.size(); firstIndex++) {
+            if (!getSyntax(firstIndex - 1).equals("(")
+                    || !Set.of("nextval", "currval", "setval")
+                            .contains(tokens.get(firstIndex - 2).value())) {
+                continue;
+            }
+            int index = firstIndex;
+            int depth = 0;
+            for (; Set.of("(", "cast").contains(getSyntax(index)); index++) {
+                depth += getSyntax(index).equals("(") ? 1 : 0;
+            }
+            if (index == tokens.size() || tokens.get(index).kind() != Token.Kind.STRING) {
+                continue;
+            }
+            int lastIndex = index;
+            while (true) {
+                if (Set.of("::", "as").contains(getSyntax(lastIndex + 1))
+                        && getSyntax(lastIndex + 2).equals("regclass")) {
+                    lastIndex += 2;
+                } else if (depth > 0 && getSyntax(lastIndex + 1).equals(")")) {
+                    depth--;
+                    lastIndex++;
+                } else {
+                    break;
+                }
+            }
+            if (depth == 0 && Set.of(")", ",").contains(getSyntax(lastIndex + 1))) {
                 replaceTokens(
-                        index,
+                        firstIndex,
                         lastIndex,
                         "'" + mapping.apply(tokens.get(index).value()).replace("'", "''") + "'");
             }
