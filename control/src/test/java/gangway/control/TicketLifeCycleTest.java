@@ -1,5 +1,8 @@
 package gangway.control;
 
+import gangway.control.ticket.Ticket;
+import gangway.control.protocol.Command;
+import org.junit.jupiter.params.provider.CsvSource;
 import static gangway.control.ControlFixture.createLimit;
 import static gangway.control.ControlFixture.createRequest;
 import static gangway.control.ticket.TicketState.CANCELLED;
@@ -450,6 +453,41 @@ final class TicketLifeCycleTest {
         cluster.advanceTime(100);
         assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().message())
                 .contains("max_run_time");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2000, 2000", "2, 6000, 6000", "1, 2000, 4000"})
+    void appliesAChangedMaxRunTimeToRunningQueriesFromClusterVersion2(
+            int clusterVersion, long newRunTimeMillis, long expectedRunTimeMillis) {
+        if (clusterVersion == 2) {
+            first.performEffects(first.controller.sendCommand(new Command.FinalizeUpgrade(2)));
+        }
+        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, 4_000L, null, null, null)));
+        long ticketId = first.submitRead("a", 4);
+        cluster.advanceTime(1_000);
+
+        first.commitChange(
+                new CatalogChange.AlterTeam("a", new TeamOptions(null, null, newRunTimeMillis, null, null, null)));
+
+        cluster.advanceTime(expectedRunTimeMillis - 1_100);
+        assertThat(cluster.getState(ticketId)).isEqualTo(RUNNING);
+        cluster.advanceTime(100);
+        assertThat(cluster.getState(ticketId)).isEqualTo(FAILED);
+    }
+
+    @Test
+    void cancelledDetachedTicketHasItsCpuTimeWhenReadById() {
+        first.performEffects(first.controller.sendCommand(new Command.FinalizeUpgrade(2)));
+        long ticketId = first.submitTicket(createRequest("a", null, false, true), 1);
+        first.performEffects(first.controller.sendCommand(
+                new Command.EndTicket(ticketId, new SqlError(SqlState.QUERY_CANCELED, "cancelled"))));
+
+        first.performEffects(first.controller.sendCommand(new Command.AddCpuTime(ticketId, 700)));
+        cluster.advanceTime(200);
+
+        assertThat(((ReadResult.Tickets) first.readState(new ReadRequest.GetTicket(ticketId))).tickets())
+                .extracting(Ticket::cpuMillis)
+                .containsExactly(700L);
     }
 
     @Test

@@ -63,6 +63,7 @@ final class ReplicatedCatalog {
         if (hasNewTeams) {
             tickets.usage.retainTeams(catalog.teams().keySet());
             scheduler.setTeams(catalog.teams());
+            tickets.deadlines.updateRunDeadlines();
             catalog.teams().values().stream()
                     .filter(team -> team.creationVersion() == catalog.version())
                     .forEach(team -> detachEarlierTeam(team.name()));

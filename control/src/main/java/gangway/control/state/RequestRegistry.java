@@ -157,6 +157,19 @@ public final class RequestRegistry {
         return ticket != null && ticket.state() == TicketState.SUCCEEDED ? ticket.ticketId() : null;
     }
 
+    /** Updates this registry's copy of a finished ticket, if it has one. */
+    void addCpuTime(String teamName, long ticketId, long cpuMillis) {
+        TeamRequests team = requestsByTeam.get(teamName);
+        if (team != null) {
+            team.finishedTicketsById.computeIfPresent(ticketId, (_, ticket) -> {
+                Ticket updated = ticket.withCpuMillis(ticket.cpuMillis() + cpuMillis);
+                countEntry(team, ticket, -1);
+                countEntry(team, updated, 1);
+                return updated;
+            });
+        }
+    }
+
     void forgetResult(QueryRequest request, long ticketId) {
         Submission finished = finishedSubmissionsByKey.get(request.findRequestKey());
         Ticket ticket = findFinishedTicket(ticketId);

@@ -54,6 +54,20 @@ final class TicketDeadlines {
         }
     }
 
+    /** Sets the deadline of the ticket's grant from its team's current {@code max_run_time}. */
+    void setRunDeadline(LiveTicket ticket) {
+        setDeadline(ticket, ticket.grantedAtClusterMillis + ticket.admission.getTeamSettings().maxRunTimeMillis());
+    }
+
+    /** From cluster version 2, a changed {@code max_run_time} also applies to the grants that precede it. */
+    void updateRunDeadlines() {
+        if (context.clusterVersion >= 2) {
+            List.copyOf(ticketsByDeadline).stream()
+                    .filter(ticket -> ticket.admission.getGrantIndex() != 0)
+                    .forEach(this::setRunDeadline);
+        }
+    }
+
     long getNextDeadlineMillis() {
         return ticketsByDeadline.isEmpty() ? Long.MAX_VALUE : ticketsByDeadline.first().deadlineMillis;
     }

@@ -229,6 +229,9 @@ public final class TicketRegistry {
         if (finished != null) {
             history.replaceTicket(finished.withCpuMillis(finished.cpuMillis() + cpuMillis));
             usage.addCpuTime(finished.team(), cpuMillis);
+            if (context.clusterVersion >= 2) {
+                requests.addCpuTime(finished.team(), ticketId, cpuMillis);
+            }
         }
     }
 
@@ -357,7 +360,7 @@ public final class TicketRegistry {
         recordWait(ticket);
         ticket.grantedAtClusterMillis = context.clusterTimeMillis;
         ticket.runTime = new RunTime(ticket.runTime.endedMillis(), context.wallTimeMillis);
-        deadlines.setDeadline(ticket, context.clusterTimeMillis + settings.maxRunTimeMillis());
+        deadlines.setRunDeadline(ticket);
         if (ticket.request.isWrite()) {
             writes.setWriteId(ticket, grantIndex);
         }
