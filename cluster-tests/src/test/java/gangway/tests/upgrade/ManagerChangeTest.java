@@ -226,7 +226,7 @@ final class ManagerChangeTest {
         }
     }
 
-    private static ProcessHandle startManager(TestCluster cluster, String name, int port, String managers)
+    static ProcessHandle startManager(TestCluster cluster, String name, int port, String managers)
             throws IOException {
         Path directory = cluster.getDirectory();
         ProcessBuilder builder = GangwayCommand.prepareGangway(

@@ -86,13 +86,15 @@ final class ClusterChanges {
 
     /** Removes the manager with the name or address {@code name}. Returns false if there is none, or if a worker has that name. */
     boolean tryDropManager(String name) {
-        List<ManagerStatus> managers = controlPlane.listManagers().stream()
+        if (session.getTransaction().getCatalog().workers().stream()
+                .anyMatch(worker -> worker.getName().equals(name))) {
+            return false;
+        }
+        List<ManagerStatus> managers = listIdentifiedManagers(name).stream()
                 .filter(manager ->
                         manager.name().equals(name) || manager.address().equals(name))
                 .toList();
-        if (managers.isEmpty()
-                || session.getTransaction().getCatalog().workers().stream()
-                        .anyMatch(worker -> worker.getName().equals(name))) {
+        if (managers.isEmpty()) {
             return false;
         }
         if (managers.size() > 1) {
@@ -105,6 +107,29 @@ final class ClusterChanges {
         checkPreconditions("DROP NODE");
         changeManager(managers.getFirst().address(), /* isRemoval= */ true);
         return true;
+    }
+
+    /** Throws if {@code name} is no manager's address, and may be the name of one that has never answered this coordinator. */
+    private List<ManagerStatus> listIdentifiedManagers(String name) {
+        Stopwatch waitTime = Stopwatch.createStarted();
+        while (true) {
+            List<ManagerStatus> managers = controlPlane.listManagers();
+            ManagerStatus unnamed = Iterables.find(
+                    managers, manager -> !manager.isAlive() && manager.name().equals(manager.address()), null);
+            if (unnamed == null
+                    || Iterables.any(managers, manager -> manager.address().equals(name))) {
+                return managers;
+            }
+            if (waitTime.elapsed().compareTo(REFUSAL_TIMEOUT) > 0) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "\"%s\" may be the name of the manager at %s, which has not answered since this coordinator started"
+                                .formatted(name, unnamed.address()),
+                        "Give the address in place of the name.");
+            }
+            Blocking.sleep(POLL_INTERVAL);
+            session.getCancellation().throwIfCanceled();
+        }
     }
 
     /** Returns when the change is committed, and {@code gangway.nodes} shows it. */
