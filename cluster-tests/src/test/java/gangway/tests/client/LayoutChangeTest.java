@@ -1,5 +1,7 @@
 package gangway.tests.client;
 
+import java.util.concurrent.FutureTask;
+import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.GangwayCommand;
@@ -217,6 +219,30 @@ class LayoutChangeTest extends ClientTestBase {
         }
         client.assertRows(
                 "SELECT id, amount FROM parcels WHERE id IN (7, 101, 102) ORDER BY id", "7|5", "101|1", "102|1");
+    }
+
+    @Test
+    void runsAQueuedBatchWhoseKeyNoLongerDeterminesTheShard() throws Exception {
+        createTable("tolls", 100);
+        client.execute("CREATE TEAM feeders", "GRANT ALL ON tolls TO feeders", "ALTER TEAM feeders PAUSE");
+        try (SqlClient writer = connect(0, "feeders");
+                PreparedStatement update =
+                        writer.connection().prepareStatement("UPDATE tolls SET amount = amount + 1 WHERE id = ?")) {
+            writer.connection().setAutoCommit(false);
+            for (int id : List.of(7, 7, 8, 9, 101)) {
+                update.setInt(1, id);
+                update.addBatch();
+            }
+            FutureTask<int[]> rowCounts = new FutureTask<>(update::executeBatch);
+            Thread.startVirtualThread(rowCounts);
+            client.waitForRows("SELECT count(*) FROM gangway.tickets WHERE team = 'feeders' AND state = 'queued'", "1");
+
+            client.execute("ALTER TABLE tolls SET DISTRIBUTED BY (account)", "ALTER TEAM feeders RESUME");
+
+            assertThat(rowCounts.get()).containsExactly(1, 1, 1, 1, 0);
+            writer.connection().commit();
+        }
+        client.assertRows("SELECT id, amount FROM tolls WHERE amount > 1 ORDER BY id", "7|3", "8|2", "9|2");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import gangway.columnar.SqlState;
+import gangway.columnar.ErrorKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -119,9 +121,21 @@ public final class BatchRunner {
             if (session.getTransaction().getReadCount() != writeCount) {
                 throw exception;
             }
-            requireStatementError(exception);
+            if (!isLayoutChange(exception, input.getTable())) {
+                requireStatementError(exception);
+            }
             return null;
         }
+    }
+
+    /** Returns whether a write failed because {@code table} got another distribution while it waited. Its parts are analyzed again. */
+    private boolean isLayoutChange(SqlException exception, TableDefinition table) {
+        if (exception.getState() != SqlState.SERIALIZATION_FAILURE
+                || exception.getError().kind() == ErrorKind.WRITE_CONFLICT) {
+            return false;
+        }
+        TableDefinition latest = session.getServices().getControlPlane().getCatalog().findTable(table.id());
+        return latest != null && !latest.distribution().equals(table.distribution());
     }
 
     /** Returns the current analysis of each statement, with its privileges checked. */
