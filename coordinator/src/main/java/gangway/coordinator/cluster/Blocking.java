@@ -1,5 +1,8 @@
 package gangway.coordinator.cluster;
 
+import java.util.function.Supplier;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -13,10 +16,35 @@ import java.util.function.BooleanSupplier;
 
 /** Waits on behalf of a statement, and reports failures as {@link SqlException}. */
 public final class Blocking {
+    private static final long CANCELLATION_CHECK_INTERVAL_MILLIS = 100;
+    private static final ScopedValue<Runnable> CANCELLATION_CHECK = ScopedValue.newInstance();
+
     private Blocking() {}
 
+    /** Runs {@code read}, which has no side effect. Each {@link #awaitFuture} in it ends when {@code cancellationCheck} throws. */
+    public static <T> T callCancelable(Runnable cancellationCheck, Supplier<T> read) {
+        return ScopedValue.where(CANCELLATION_CHECK, cancellationCheck).call(read::get);
+    }
+
     public static <T> T awaitFuture(Future<T> future) {
-        return TeamCarriers.callBlocking(() -> getResult(future));
+        if (!CANCELLATION_CHECK.isBound()) {
+            return TeamCarriers.callBlocking(() -> getResult(future));
+        }
+        while (!TeamCarriers.callBlocking(() -> tryAwaitCompletion(future))) {
+            CANCELLATION_CHECK.get().run();
+        }
+        return getResult(future);
+    }
+
+    private static boolean tryAwaitCompletion(Future<?> future) {
+        try {
+            future.get(CANCELLATION_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            return true;
+        } catch (InterruptedException exception) {
+            throw convertInterrupt(exception);
+        } catch (ExecutionException | TimeoutException _) {
+            return future.isDone();
+        }
     }
 
     private static <T> T getResult(Future<T> future) {

@@ -102,7 +102,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
             releasePermit();
         }
         endSlice();
-        Iterator<Batch> batches = request.virtualTables().readBatches(scan.table(), scan.columnIndexes(), scanRequest);
+        Iterator<Batch> batches = request.virtualTables().readBatches(scan.table(), scan.columnIndexes(), scanRequest, context);
         sliceStartNanos = System.nanoTime();
         return () -> batches.hasNext() ? batches.next() : null;
     }

@@ -1,5 +1,7 @@
 package gangway.coordinator.local;
 
+import gangway.coordinator.cluster.Blocking;
+import gangway.expression.EvaluationContext;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -57,14 +59,15 @@ public final class VirtualTables {
     }
 
     /** Returns every row and column of {@code table} as boxed values. */
-    public List<List<@Nullable Object>> readRows(VirtualTableDefinition table, ScanRequest request) {
+    public List<List<@Nullable Object>> readRows(VirtualTableDefinition table, ScanRequest request, EvaluationContext context) {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        readBatches(table, IntStream.range(0, table.columns().size()).boxed().toList(), request)
+        readBatches(table, IntStream.range(0, table.columns().size()).boxed().toList(), request, context)
                 .forEachRemaining(batch -> rows.addAll(batch.toRows(table.getColumnTypes())));
         return rows;
     }
 
-    Iterator<Batch> readBatches(VirtualTableDefinition table, List<Integer> columnIndexes, ScanRequest request) {
-        return requireNonNull(tables.get(table.name())).readBatches(request, columnIndexes);
+    /** A cancellation of {@code context} ends the table's waits for other nodes. */
+    Iterator<Batch> readBatches(VirtualTableDefinition table, List<Integer> columnIndexes, ScanRequest request, EvaluationContext context) {
+        return Blocking.callCancelable(context::checkpoint, () -> requireNonNull(tables.get(table.name())).readBatches(request, columnIndexes));
     }
 }

@@ -209,7 +209,7 @@ public final class QueryRunner {
                         parameters,
                         context,
                         QueryInvocation.createLayout(session, view, currentQuery),
-                        table -> session.getServices().virtualTables().readRows(table, view.createScanRequest()));
+                        table -> session.getServices().virtualTables().readRows(table, view.createScanRequest(), context));
         return new QueryInvocation(currentQuery, parameters, view, context, bound, session);
     }
 
