@@ -205,6 +205,24 @@ test("does not save a field that was edited and put back", async () => {
   assert.deepEqual([await queueLength.inputValue(), await weight.inputValue()], ["123", "3"]);
 });
 
+test("does not report a value as saved that equals the outdated one in the form", async () => {
+  await submitQuery("tariffs", "SELECT 1");
+  const page = await openConsole("teams/tariffs");
+  const weight = page.getByLabel("Weight");
+  await weight.waitFor();
+  await page.getByLabel("Live").uncheck();
+  await page.route("**/api/cluster*", (route) => route.abort());
+  const shownWeight = await weight.inputValue();
+  await sendRequest("admin", "PATCH", "/console/api/team?team=tariffs", { weight: 3 });
+  await weight.fill("");
+  await weight.fill(shownWeight);
+
+  await clickButton(page, "Save");
+
+  await waitForText(page, `Not saved: weight is 3, and the form's outdated value ${shownWeight} was not sent.`);
+  assert.equal(await page.getByText("Saved. The settings").count(), 0);
+});
+
 test("pages through every ticket once, whatever their order of finishing and the later traffic", async () => {
   /** @type {(ticketId: number) => Promise<unknown>} */
   const cancelTicket = (ticketId) => sendRequest("admin", "DELETE", `/v1/queries/${ticketId}`);

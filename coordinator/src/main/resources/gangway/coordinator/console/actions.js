@@ -90,17 +90,15 @@ const isChange = ({ value, originalValue }) =>
   value.trim() !== originalValue && Number(value) !== Number(originalValue);
 
 /**
- * Returns a form that submits only the edited settings, so that it does not undo another administrator's change.
+ * Returns the inputs by label.
  *
- * @param {Team} team
- * @param {boolean} isEditable
- * @param {Map<string, Edit>} edits the unsaved values by input name, which outlive the form when the settings change
+ * @param {Team["settings"]} settings
  */
-export function createSettingsForm({ name, settings }, isEditable, edits) {
+function createSettingInputs(settings) {
   /** @type {(name: string, value: number, step?: string) => HTMLInputElement} */
   const createNumberInput = (name, value, step = "1") =>
     createElement("input", { name, type: "number", step, required: true, value: String(value) });
-  const inputsByLabel = {
+  return {
     "Thread limit per worker": createNumberInput("thread_limit", settings.threadLimit),
     Weight: createNumberInput("weight", settings.weight, "any"),
     "Maximum queue length": createNumberInput("max_queued_count", settings.maxQueuedCount),
@@ -117,6 +115,30 @@ export function createSettingsForm({ name, settings }, isEditable, edits) {
       ),
     ),
   };
+}
+
+/**
+ * Names each edit that was not sent because it equals the value that the form showed, although the team has another one.
+ *
+ * @type {(revertedEdits: Map<string, Edit>, team: Team) => string[]}
+ */
+const describeOutdatedEdits = (revertedEdits, team) =>
+  Object.values(createSettingInputs(team.settings)).flatMap(({ name, value }) => {
+    const edit = revertedEdits.get(name);
+    return edit && edit.originalValue !== value
+      ? [`Not saved: ${name} is ${value}, and the form's outdated value ${edit.originalValue} was not sent.`]
+      : [];
+  });
+
+/**
+ * Returns a form that submits only the edited settings, so that it does not undo another administrator's change.
+ *
+ * @param {Team} team
+ * @param {boolean} isEditable
+ * @param {Map<string, Edit>} edits the unsaved values by input name, which outlive the form when the settings change
+ */
+export function createSettingsForm({ name, settings }, isEditable, edits) {
+  const inputsByLabel = createSettingInputs(settings);
   const inputs = Object.values(inputsByLabel);
   const savedValues = new Map(inputs.map((input) => [input, input.value]));
   /** Drops the edits that have put a value back, so that their inputs show the team's current settings. */
@@ -148,15 +170,21 @@ export function createSettingsForm({ name, settings }, isEditable, edits) {
   );
   form.onsubmit = (event) => {
     event.preventDefault();
+    const revertedEdits = new Map([...edits].filter(([, edit]) => !isChange(edit)));
     dropRevertedEdits();
     const submitted = [...edits];
     runAction(async () => {
-      await alterTeam(name, Object.fromEntries(submitted.map(([inputName, { value }]) => [inputName, value])));
+      const options = Object.fromEntries(submitted.map(([inputName, { value }]) => [inputName, value]));
+      const team = await alterTeam(name, options);
       for (const [inputName, { value }] of submitted) {
         // The input may have been edited again during the request.
         edits.set(inputName, { value: edits.get(inputName)?.value ?? value, originalValue: value });
       }
-      return "Saved. The settings apply to new grants; running queries keep their threads.";
+      const outcome =
+        submitted.length > 0
+          ? "Saved. The settings apply at once, but running queries keep their threads."
+          : "No setting was changed.";
+      return [outcome, ...describeOutdatedEdits(revertedEdits, team)].join(" ");
     });
   };
   return form;

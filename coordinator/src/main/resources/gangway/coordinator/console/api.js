@@ -103,20 +103,26 @@ export const alterTeam = (team, options) =>
 const QUERY_POLL_INTERVAL_MILLIS = 150;
 
 /**
- * Runs a query under a ticket, and cancels it once `isNeeded` returns false.
+ * Runs a query under a ticket, and cancels it once `isNeeded` returns false, or when the page is closed or reloaded.
  *
  * @param {string} sql
  * @param {() => boolean} isNeeded
+ * @param {(ticket: Ticket) => void} onUnfinished gets each status of the ticket before its end
  * @returns {Promise<ResultRow[]>}
  */
-export async function runQuery(sql, isNeeded) {
+export async function runQuery(sql, isNeeded, onUnfinished) {
   /** @type {Ticket} */
   let ticket = await sendRequest("/v1/queries", { method: "POST", body: JSON.stringify({ sql }) });
   const path = `/v1/queries/${ticket.ticket_id}`;
+  const cancelOnUnload = () => sendRequest(path, { method: "DELETE", keepalive: true, signal: null }).catch(() => {});
+  // The listener outlasts a failed poll, because the ticket does.
+  addEventListener("pagehide", cancelOnUnload);
   while (ticket.finished_at === null) {
+    onUnfinished(ticket);
     await new Promise((resolve) => setTimeout(resolve, QUERY_POLL_INTERVAL_MILLIS));
     ticket = await (isNeeded() ? sendRequest(path) : cancelTicket(ticket.ticket_id));
   }
+  removeEventListener("pagehide", cancelOnUnload);
   if (ticket.error) {
     throw new Error(ticket.error.message);
   }

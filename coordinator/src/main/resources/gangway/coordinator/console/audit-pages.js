@@ -1,6 +1,6 @@
 // The pages that search the query history and show the usage. Their queries run under the user's own tickets.
 
-/** @import { Column, Page, ResultRow } from "./types.js" */
+/** @import { Column, Page, ResultRow, Ticket } from "./types.js" */
 import { runQuery } from "./api.js";
 import { createBadge, createCard, createNumberColumn, createSelector, createTable } from "./components.js";
 import { createDiv, createElement, updateChildren } from "./dom.js";
@@ -23,8 +23,14 @@ function createResultView(container) {
   return async (/** @type {string} */ sql, /** @type {(rows: ResultRow[]) => HTMLElement[]} */ render) => {
     const callIndex = ++latestCallIndex;
     const isCurrent = () => callIndex === latestCallIndex && container.isConnected;
-    updateChildren(container, createDiv("empty", "The query is running."));
-    const children = await runQuery(`${SEARCH_PREFIX} ${sql}`, isCurrent).then(render, (error) => [
+    /** @param {Ticket} ticket */
+    function showState({ state, blocked_reason: reason }) {
+      if (isCurrent()) {
+        updateChildren(container, createDiv("empty", `The query is ${state}${reason ? ` (${reason})` : ""}.`));
+      }
+    }
+    updateChildren(container, createDiv("empty", "The query is being submitted."));
+    const children = await runQuery(`${SEARCH_PREFIX} ${sql}`, isCurrent, showState).then(render, (error) => [
       createElement("p", { className: "banner bad", role: "alert" }, error.message),
     ]);
     if (isCurrent()) {
@@ -51,8 +57,11 @@ const STATEMENT_COLUMNS = [
   },
 ];
 
-/** @param {URLSearchParams} criteria */
-function formatSearch(criteria) {
+/**
+ * @param {URLSearchParams} criteria
+ * @param {ResultRow} [previousRow] the last row of the previous page
+ */
+function formatSearch(criteria, previousRow) {
   /** @type {Record<string, (literal: string) => string>} */
   const formattersByName = {
     text: (literal) => `strpos(lower(sql), lower(${literal})) > 0`,
@@ -68,12 +77,17 @@ function formatSearch(criteria) {
     const value = criteria.get(name);
     return value ? [format(quoteLiteral(["from", "to"].includes(name) ? new Date(value).toISOString() : value))] : [];
   });
+  if (previousRow) {
+    const [time, id] = [previousRow.submitted_text, previousRow.id_text].map(quoteLiteral);
+    conditions.push(`submitted_at <= ${time} AND (submitted_at < ${time} OR statement_id < ${id})`);
+  }
   // A search would otherwise find the earlier searches. The comment alone must not hide a statement.
   conditions.push(`NOT (starts_with(sql, '${SEARCH_PREFIX}') AND state = 'succeeded' AND cardinality(tables_written) = 0
     AND tables_read <@ '{gangway.query_history,gangway.usage,gangway.stored_statements}' AND cardinality(tables_read) > 0)`);
   return `SELECT extract(epoch FROM submitted_at) * 1000 AS submitted_ms, state, team, user_name, client_address, row_count, cpu_ms,
-    left(sql, 4000) AS sql, sqlstate, error_message, array_to_string(tables_written || tables_read, ', ') AS tables
-    FROM gangway.query_history WHERE ${conditions.join(" AND ")} ORDER BY submitted_at DESC LIMIT ${MAX_ROW_COUNT}`;
+    left(sql, 4000) AS sql, sqlstate, error_message, array_to_string(tables_written || tables_read, ', ') AS tables,
+    submitted_at::text AS submitted_text, statement_id::text AS id_text
+    FROM gangway.query_history WHERE ${conditions.join(" AND ")} ORDER BY submitted_at DESC, statement_id DESC LIMIT ${MAX_ROW_COUNT}`;
 }
 
 /** @type {(title: string, element: HTMLElement, load: () => unknown) => Page} */
@@ -99,9 +113,15 @@ export function createHistoryPage() {
   const showResult = createResultView(results);
   function search() {
     history.replaceState(null, "", `#/history?${criteria}`);
-    showResult(formatSearch(criteria), (rows) => [
-      createTable(rows, STATEMENT_COLUMNS, "No statement matches."),
-      ...(rows.length === MAX_ROW_COUNT ? [createDiv("empty", `These are the latest ${MAX_ROW_COUNT} matches.`)] : []),
+    showPage(new URLSearchParams(criteria));
+  }
+  /** @type {(searchedCriteria: URLSearchParams, previousRow?: ResultRow) => void} */
+  function showPage(searchedCriteria, previousRow) {
+    showResult(formatSearch(searchedCriteria, previousRow), (rows) => [
+      createTable(rows, STATEMENT_COLUMNS, previousRow ? "No older statement matches." : "No statement matches."),
+      ...(rows.length === MAX_ROW_COUNT
+        ? [createElement("button", { onclick: () => showPage(searchedCriteria, rows.at(-1)) }, "Older")]
+        : []),
     ]);
   }
   /** @type {(label: string, name: string, type?: string) => HTMLElement} */
