@@ -19,8 +19,8 @@ None, and none was built. The coordinator would have to refuse or hold schema ch
 
 ## Test
 
-CE1's expected-to-fail test has an open transaction in place of the commits. Whether steady commits block the handover depends on their
-timing, so they have no test of their own.
+`CoordinatorPartitionTest.anotherCoordinatorRunsItsHttpTicketDuringSteadySchemaChanges` is expected to fail. It has 16 clients, because with one the
+outcome depends on the timing.
 
 ## Cost
 

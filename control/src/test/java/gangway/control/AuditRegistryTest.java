@@ -227,4 +227,32 @@ final class AuditRegistryTest {
                 .isEqualTo(sentCount - keptCount);
         assertThat(cluster.getState(first.submitTicket(createRead(-4, "a"), 1))).isEqualTo(TicketState.RUNNING);
     }
+
+    @Test
+    @ExpectedToFail(value = "LK11: a full outbox refuses statements", withExceptions = AssertionError.class)
+    void acceptsStatementsWhileTheHistoryIsNotWritten() {
+        String sql = "x".repeat(500_000);
+        for (long key = 1; key <= 150; key++) {
+            sendReport(first, new StatementReport(key, describeStatement(key, "a", sql), SUCCESS));
+        }
+
+        first.submitQuery(createRead(-1, "a"), 1);
+
+        assertThat(((ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets())).tickets())
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "MB3: the CPU time arrives after the ticket's end", withExceptions = AssertionError.class)
+    void recordsTheCpuTimeOfACancelledTicket() {
+        SqlError error = new SqlError(SqlState.QUERY_CANCELED, "cancelled");
+        first.performEffects(first.controller.sendCommand(new Command.FinalizeUpgrade(2)));
+        long ticketId = first.submitTicket(createRead(7, "a"), 1);
+        second.performEffects(second.controller.sendCommand(new Command.EndTicket(ticketId, error)));
+
+        first.performEffects(first.controller.sendCommand(new Command.AddCpuTime(ticketId, 700)));
+        sendReport(first, new StatementReport(7, null, new StatementReport.End(error, null, 1)));
+
+        assertThat(listRecords().getLast().cpuMillis()).isEqualTo(700);
+    }
 }

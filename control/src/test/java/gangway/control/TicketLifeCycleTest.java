@@ -1,8 +1,5 @@
 package gangway.control;
 
-import gangway.control.ticket.Ticket;
-import gangway.control.protocol.Command;
-import org.junit.jupiter.params.provider.CsvSource;
 import static gangway.control.ControlFixture.createLimit;
 import static gangway.control.ControlFixture.createRequest;
 import static gangway.control.ticket.TicketState.CANCELLED;
@@ -18,6 +15,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
@@ -30,6 +28,7 @@ import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
 import java.math.BigDecimal;
@@ -44,6 +43,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares the answers of the plans that avoid moving rows with DuckDB's. The tables have a few thousand rows with many ties and NULLs,
@@ -199,6 +200,24 @@ class ShuffleReductionTest {
 
         assertThat(plan.stages().stream().filter(Stage::isMaterialized)).hasSize(2);
         assertThat(plan.tasks()).allMatch(task -> task.estimatedCpuNanos() < 1_000_000_000);
+    }
+
+    /** The range join has no index for values above 64 bits, so it compares each row with every bucket. */
+    @Test
+    @ExpectedToFail(value = "NL3: buckets of a wide numeric", withExceptions = AssertionError.class)
+    void joinsNoWideNumericWithTheBoundsOfBuckets() {
+        FakeCatalog catalog = new FakeCatalog(64);
+        catalog.addTable(
+                "payments",
+                new Distribution.Hashed(List.of(0), 64),
+                1_000_000_000,
+                new FakeCatalog.Column("id", DataType.BIGINT, 1_000_000_000),
+                new FakeCatalog.Column("amount", DataType.ofNumeric(38, 18), 100_000_000));
+
+        DistributedPlan plan = catalog.planQuery(
+                planner, "SELECT max(r) FROM (SELECT rank() OVER (ORDER BY amount) r FROM payments) s");
+
+        assertThat(plan.stages().stream().filter(Stage::isMaterialized).count()).isZero();
     }
 
     @ParameterizedTest

@@ -19,7 +19,10 @@ class ConsoleHistoryTest {
 
             BrowserTests.assertPasses(
                     "history.test.js",
-                    Map.of("CONSOLE_URL", "http://127.0.0.1:" + cluster.getNode("coordinator-0").httpPort()));
+                    Map.of(
+                            "CONSOLE_URL",
+                            "http://127.0.0.1:"
+                                    + cluster.getNode("coordinator-0").httpPort()));
         }
     }
 }

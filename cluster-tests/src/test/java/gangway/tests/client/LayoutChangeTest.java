@@ -1,11 +1,10 @@
 package gangway.tests.client;
 
-import java.util.concurrent.FutureTask;
-import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.GangwayCommand;
 import java.nio.file.Path;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

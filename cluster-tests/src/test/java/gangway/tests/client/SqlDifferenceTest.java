@@ -144,6 +144,17 @@ class SqlDifferenceTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "MU5: a primary key determines no other column", withExceptions = SQLException.class)
+    void selectsOtherColumnsWithAGroupedPrimaryKey() throws SQLException {
+        assertThatCode(() -> client.execute(
+                        "CREATE TABLE carriers (id int PRIMARY KEY, name text)",
+                        "INSERT INTO carriers VALUES (1, 'a')"))
+                .doesNotThrowAnyException();
+
+        client.assertRows("SELECT name, sum(quantity) FROM carriers c JOIN lines USING (id) GROUP BY c.id", "a|1");
+    }
+
+    @Test
     @ExpectedToFail(value = "Only a name can precede .*", withExceptions = SQLException.class)
     void starExpandsTheResultOfAFunction() throws SQLException {
         client.assertRows("SELECT key FROM (SELECT (json_each('{\"a\": 1}')).*) fields", "a");

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AutoClose;
@@ -110,6 +111,36 @@ class CoordinatorPartitionTest {
             submitHttpTicket();
 
             awaitHttpTicket();
+        }
+    }
+
+    /** With 16 clients, a commit is pending at nearly every renewal. */
+    @Test
+    @ExpectedToFail(value = "FC1", withExceptions = ConditionTimeoutException.class)
+    void anotherCoordinatorRunsItsHttpTicketDuringSteadySchemaChanges() throws Exception {
+        AtomicBoolean isFinished = new AtomicBoolean();
+        List<FutureTask<Void>> clients = IntStream.range(0, 16)
+                .mapToObj(index -> new FutureTask<Void>(() -> {
+                    try (Connection connection = cluster.openConnection(1, "admin");
+                            Statement statement = connection.createStatement()) {
+                        for (int count = 0; !isFinished.get(); count++) {
+                            statement.execute(
+                                    "CREATE OR REPLACE VIEW counter_%s AS SELECT %s AS n".formatted(index, count));
+                        }
+                    }
+                    return null;
+                }))
+                .toList();
+        clients.forEach(Thread::startVirtualThread);
+        try {
+            submitHttpTicket();
+
+            awaitHttpTicket();
+        } finally {
+            isFinished.set(true);
+            for (FutureTask<Void> client : clients) {
+                client.get();
+            }
         }
     }
 

@@ -1,17 +1,17 @@
 package gangway.tests.manager;
 
-import org.awaitility.Awaitility;
-import java.util.concurrent.Callable;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.List;
-import java.sql.Statement;
-import java.sql.Connection;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.tests.fixture.TestCluster;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaintenanceWithoutManagerTest {
     @Test
@@ -55,11 +55,14 @@ class MaintenanceWithoutManagerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "MB9: each request of a named user waits for the managers", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "MB9: each request of a named user waits for the managers",
+            withExceptions = AssertionError.class)
     void servesTheLastOverviewToANamedUser() throws Exception {
         try (TestCluster cluster = TestCluster.start("--managers=1", "--coordinators=1", "--workers=1")) {
             cluster.executeSql("CREATE TEAM finance", "CREATE USER ana TEAM finance");
-            Callable<Integer> fetchStatus = () -> cluster.sendHttp(0, "ana", "GET", "/console/api/cluster", "").statusCode();
+            Callable<Integer> fetchStatus = () -> cluster.sendHttp(0, "ana", "GET", "/console/api/cluster", "")
+                    .statusCode();
             Awaitility.await().until(fetchStatus, status -> status == 200);
 
             cluster.killNode("manager-0");

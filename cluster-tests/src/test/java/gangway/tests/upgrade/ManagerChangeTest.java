@@ -226,8 +226,7 @@ final class ManagerChangeTest {
         }
     }
 
-    static ProcessHandle startManager(TestCluster cluster, String name, int port, String managers)
-            throws IOException {
+    static ProcessHandle startManager(TestCluster cluster, String name, int port, String managers) throws IOException {
         Path directory = cluster.getDirectory();
         ProcessBuilder builder = GangwayCommand.prepareGangway(
                 "manager",

@@ -56,7 +56,10 @@ final class TicketDeadlines {
 
     /** Sets the deadline of the ticket's grant from its team's current {@code max_run_time}. */
     void setRunDeadline(LiveTicket ticket) {
-        setDeadline(ticket, ticket.grantedAtClusterMillis + ticket.admission.getTeamSettings().maxRunTimeMillis());
+        setDeadline(
+                ticket,
+                ticket.grantedAtClusterMillis
+                        + ticket.admission.getTeamSettings().maxRunTimeMillis());
     }
 
     /** From cluster version 2, a changed {@code max_run_time} also applies to the grants that precede it. */

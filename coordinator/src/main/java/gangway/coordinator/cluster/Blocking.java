@@ -1,8 +1,5 @@
 package gangway.coordinator.cluster;
 
-import java.util.function.Supplier;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -12,7 +9,10 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Waits on behalf of a statement, and reports failures as {@link SqlException}. */
 public final class Blocking {

@@ -102,7 +102,8 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
             releasePermit();
         }
         endSlice();
-        Iterator<Batch> batches = request.virtualTables().readBatches(scan.table(), scan.columnIndexes(), scanRequest, context);
+        Iterator<Batch> batches =
+                request.virtualTables().readBatches(scan.table(), scan.columnIndexes(), scanRequest, context);
         sliceStartNanos = System.nanoTime();
         return () -> batches.hasNext() ? batches.next() : null;
     }

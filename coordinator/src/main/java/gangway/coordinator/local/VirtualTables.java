@@ -1,13 +1,13 @@
 package gangway.coordinator.local;
 
-import gangway.coordinator.cluster.Blocking;
-import gangway.expression.EvaluationContext;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import gangway.columnar.Batch;
 import gangway.control.catalog.Catalog;
+import gangway.coordinator.cluster.Blocking;
+import gangway.expression.EvaluationContext;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
@@ -59,7 +59,8 @@ public final class VirtualTables {
     }
 
     /** Returns every row and column of {@code table} as boxed values. */
-    public List<List<@Nullable Object>> readRows(VirtualTableDefinition table, ScanRequest request, EvaluationContext context) {
+    public List<List<@Nullable Object>> readRows(
+            VirtualTableDefinition table, ScanRequest request, EvaluationContext context) {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         readBatches(table, IntStream.range(0, table.columns().size()).boxed().toList(), request, context)
                 .forEachRemaining(batch -> rows.addAll(batch.toRows(table.getColumnTypes())));
@@ -67,7 +68,10 @@ public final class VirtualTables {
     }
 
     /** A cancellation of {@code context} ends the table's waits for other nodes. */
-    Iterator<Batch> readBatches(VirtualTableDefinition table, List<Integer> columnIndexes, ScanRequest request, EvaluationContext context) {
-        return Blocking.callCancelable(context::checkpoint, () -> requireNonNull(tables.get(table.name())).readBatches(request, columnIndexes));
+    Iterator<Batch> readBatches(
+            VirtualTableDefinition table, List<Integer> columnIndexes, ScanRequest request, EvaluationContext context) {
+        return Blocking.callCancelable(
+                context::checkpoint,
+                () -> requireNonNull(tables.get(table.name())).readBatches(request, columnIndexes));
     }
 }

@@ -1,13 +1,13 @@
 package gangway.coordinator.query;
 
-import gangway.columnar.SqlState;
-import gangway.columnar.ErrorKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import gangway.columnar.ErrorKind;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.expression.EvaluationContext;
@@ -134,7 +134,8 @@ public final class BatchRunner {
                 || exception.getError().kind() == ErrorKind.WRITE_CONFLICT) {
             return false;
         }
-        TableDefinition latest = session.getServices().getControlPlane().getCatalog().findTable(table.id());
+        TableDefinition latest =
+                session.getServices().getControlPlane().getCatalog().findTable(table.id());
         return latest != null && !latest.distribution().equals(table.distribution());
     }
 

@@ -209,7 +209,9 @@ public final class QueryRunner {
                         parameters,
                         context,
                         QueryInvocation.createLayout(session, view, currentQuery),
-                        table -> session.getServices().virtualTables().readRows(table, view.createScanRequest(), context));
+                        table -> session.getServices()
+                                .virtualTables()
+                                .readRows(table, view.createScanRequest(), context));
         return new QueryInvocation(currentQuery, parameters, view, context, bound, session);
     }
 
