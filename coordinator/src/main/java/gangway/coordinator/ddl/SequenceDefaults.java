@@ -93,8 +93,10 @@ public final class SequenceDefaults {
             }
             List<SequenceEntry> matches = new SequenceReference(null, reference.name(), null)
                     .listMatches(catalog).stream()
-                            .filter(entry -> findPastName.apply(entry.table()) instanceof QualifiedName name
-                                    && reference.matchesEntry(entry, name))
+                            .filter(entry -> {
+                                QualifiedName name = findPastName.apply(entry.table());
+                                return name != null && reference.matchesEntry(entry, name);
+                            })
                             .toList();
             if (matches.size() == 1) {
                 return SequenceReference.formatEntry(catalog, matches.getFirst());
