@@ -105,7 +105,8 @@ def test_schema_dump_has_each_sequence_before_its_other_users(connection, schema
 
     assert connection.execute("INSERT INTO credits DEFAULT VALUES RETURNING *").fetchall() == [(1, 1)]
     assert connection.execute("INSERT INTO notes DEFAULT VALUES RETURNING *").fetchall() == [(2, "N2")]
-    assert connection.execute("SELECT pg_get_serial_sequence('orders', 'id')").fetchall() == [(f"{schema}.orders_id_seq",)]
+    sequences = connection.execute("SELECT pg_get_serial_sequence('orders', 'id')").fetchall()
+    assert sequences == [(f"{schema}.orders_id_seq",)]
 
 
 def test_schema_dump_has_keys_that_are_not_enforced(connection, schema):

@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each {@link SequenceReference} of defaults, views and functions on its sequence when tables are moved, dropped or added. */
@@ -98,9 +97,8 @@ final class SequenceDependents {
     }
 
     private static List<SequenceEntry> listEntries(Catalog catalog, long tableId) {
-        return Stream.ofNullable(catalog.findTable(tableId))
-                .flatMap(SequenceRows::listEntries)
-                .toList();
+        TableDefinition table = catalog.findTable(tableId);
+        return table == null ? List.of() : SequenceRows.listEntries(table).toList();
     }
 
     private @Nullable SequenceEntry findSuccessor(SequenceEntry entry) {
