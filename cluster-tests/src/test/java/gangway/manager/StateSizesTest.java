@@ -112,9 +112,12 @@ final class StateSizesTest {
         Object[] copies = new Object[(int) (TOTAL_SAMPLE_BYTES / measuredBytes) + 1];
         long initialBytes = measureLiveHeap();
         Arrays.setAll(copies, _ -> codec.decode(encoding));
-        double heapBytes = (double) (measureLiveHeap() - initialBytes) / copies.length;
-        Reference.reachabilityFence(copies);
-        return (heapBytes + (StateSizes.COPY_COUNT - 1) * (encoding.length - 1)) / (double) measuredBytes;
+        try {
+            double heapBytes = (double) (measureLiveHeap() - initialBytes) / copies.length;
+            return (heapBytes + (StateSizes.COPY_COUNT - 1) * (encoding.length - 1)) / (double) measuredBytes;
+        } finally {
+            Reference.reachabilityFence(copies);
+        }
     }
 
     private static long measureLiveHeap() {

@@ -42,10 +42,13 @@ final class CatalogHeapTest {
             statement.execute(IntStream.range(0, 1600)
                     .mapToObj(index -> "1 AS c" + index)
                     .collect(joining(", ", "CREATE TABLE staged WITH (shards = 1) AS SELECT ", "")));
+            for (int index = 0; index < 40; index++) {
+                statement.execute("CREATE TABLE empty_%s (LIKE staged)".formatted(index));
+            }
 
             assertThatExceptionOfType(SQLException.class)
                     .isThrownBy(() -> {
-                        for (int index = 0; index < TABLE_COUNT; index++) {
+                        for (int index = 0; index < 50; index++) {
                             statement.execute(
                                     "CREATE TABLE model_%s WITH (shards = 1) AS TABLE staged".formatted(index));
                         }
