@@ -156,6 +156,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 ## Measurements and reviews
 
+- [What the fixes of 0.7.0 cost](cost-of-fixes-0.7.0.md)
 - [The baseline](baseline.md)
 - [Measurements of release 0.2.0](benchmarks-0.2.0.md)
 - [Measurements of release 0.3.0](benchmarks-0.3.0.md)

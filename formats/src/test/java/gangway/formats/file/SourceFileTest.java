@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceFileTest {
     private static final String CLEAN_RESULT =
@@ -518,6 +519,13 @@ class SourceFileTest {
                 Files.createDirectory(directory.resolve("store=berlin")).resolve("part.csv"), "id,Store #\n1,5\n");
 
         assertThat(readFile(directory, null)).endsWith("1|5|berlin");
+    }
+
+    @Test
+    @ExpectedToFail(value = "NL1", withExceptions = AssertionError.class)
+    void refusesAnExtraFieldInTheOnlyRow() {
+        assertThatThrownBy(() -> readFile(writeFile("id,amount,discount\n3,1,250,\n"), null))
+                .isInstanceOf(LoadException.class);
     }
 
     @Test
