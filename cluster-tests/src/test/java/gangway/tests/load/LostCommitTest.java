@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,7 +53,7 @@ class LostCommitTest {
 
     @Test
     void loadSucceedsIfOnlyTheReplyIsLost() throws Exception {
-        assertThat(runLoad(Loss.REPLY).requireSuccess()).contains("Loaded 2 rows");
+        assertThat(runLoad(Loss.REPLY).requireSuccess()).contains("The commit got no answer", "Loaded 2 rows");
         assertThat(cluster.queryRows("SELECT count(*) FROM charges")).containsExactly("2");
     }
 
@@ -82,9 +83,11 @@ class LostCommitTest {
         GangwayCommand.runGangway("backup", "--url", formatUrl(getSqlPort()), "--directory", backups)
                 .requireSuccess();
 
-        runThroughProxy(Loss.REPLY, "restore", "--directory", backups, "--table", "public.charges", "--as", "restored")
+        String output = runThroughProxy(
+                        Loss.REPLY, "restore", "--directory", backups, "--table", "public.charges", "--as", "restored")
                 .requireSuccess();
 
+        assertThat(output).contains("The commit got no answer");
         assertThat(cluster.queryRows("TABLE restored")).containsExactly("7");
     }
 
@@ -106,8 +109,9 @@ class LostCommitTest {
             while (true) {
                 Socket client = listener.accept();
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), getSqlPort());
-                Thread.startVirtualThread(() -> forwardBytes(client, server, loss == Loss.REQUEST));
-                Thread.startVirtualThread(() -> forwardBytes(server, client, loss != Loss.REQUEST));
+                AtomicBoolean hasRequestId = new AtomicBoolean();
+                Thread.startVirtualThread(() -> forwardBytes(client, server, loss == Loss.REQUEST, hasRequestId));
+                Thread.startVirtualThread(() -> forwardBytes(server, client, loss != Loss.REQUEST, hasRequestId));
                 if (loss == Loss.REPLY_AND_SERVER) {
                     listener.close();
                 }
@@ -117,12 +121,20 @@ class LostCommitTest {
         }
     }
 
-    private static void forwardBytes(Socket source, Socket target, boolean stopsAtCommit) {
+    /** Only the commit that publishes the rows has a request id. A restore commits its temporary table before it. */
+    private static void forwardBytes(Socket source, Socket target, boolean stopsAtCommit, AtomicBoolean hasRequestId) {
         try (source;
                 target) {
             byte[] buffer = new byte[65_536];
             int length = source.getInputStream().read(buffer);
-            while (length >= 0 && !(stopsAtCommit && new String(buffer, 0, length, ISO_8859_1).contains("COMMIT\0"))) {
+            while (length >= 0) {
+                String text = new String(buffer, 0, length, ISO_8859_1);
+                if (text.contains("SET gangway.request_id")) {
+                    hasRequestId.set(true);
+                }
+                if (stopsAtCommit && hasRequestId.get() && text.contains("COMMIT\0")) {
+                    return;
+                }
                 target.getOutputStream().write(buffer, 0, length);
                 length = source.getInputStream().read(buffer);
             }
