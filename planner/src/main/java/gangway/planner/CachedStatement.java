@@ -107,6 +107,10 @@ final class CachedStatement {
         return boundLiterals;
     }
 
+    boolean hasTimeParameter() {
+        return lookups.hasTimeParameter();
+    }
+
     List<QualifiedName> listPastNames() {
         return lookups.listPastNames();
     }

@@ -90,6 +90,11 @@ public final class PreparedQuery {
         return statement.getPastTables();
     }
 
+    /** Returns whether a parameter gives the time of a past read, so that the result columns depend on its value. */
+    public boolean hasTimeParameter() {
+        return statement.hasTimeParameter();
+    }
+
     /** Returns the past and the present name of each table whose past the statement reads. */
     public List<QualifiedName> listPastNames() {
         return statement.listPastNames();

@@ -2,6 +2,8 @@ package gangway.planner;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
@@ -78,6 +80,13 @@ final class RecordingResolver implements RelationResolver {
                                     lookup.getKey().name(),
                                     lookup.getKey().point(),
                                     lookup.getKey().reader())));
+        }
+
+        boolean hasTimeParameter() {
+            return !pastTables.isEmpty()
+                    && pastTables.keySet().stream()
+                            .anyMatch(lookup -> lookup.point() instanceof ReadPoint.Time(Expression time)
+                                    && Expressions.containsNode(time, Expression.Parameter.class::isInstance));
         }
 
         List<QualifiedName> listPastNames() {

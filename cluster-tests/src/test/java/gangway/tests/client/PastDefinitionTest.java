@@ -1,11 +1,17 @@
 package gangway.tests.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Past reads and {@code RESTORE TABLE} after tables and columns were renamed, replaced or converted. */
 class PastDefinitionTest extends ClientTestBase {
@@ -77,8 +83,109 @@ class PastDefinitionTest extends ClientTestBase {
                 "SET gangway.snapshot = routed");
 
         client.assertRows("SELECT label, lanes.label FROM lanes NATURAL JOIN carriers", "Acme|HAM");
-        client.assertRows("SELECT (SELECT label FROM lanes) FROM carriers", "Acme");
+        client.assertError("42702", "SELECT (SELECT label FROM lanes) FROM carriers");
+        client.assertRows("SELECT (SELECT carriers.label FROM lanes) FROM carriers", "Acme");
         client.assertRows("SELECT label, count(*) FROM lanes GROUP BY label", "HAM|1");
+    }
+
+    @Test
+    void neverBindsALaterNameToAnotherTable() throws SQLException {
+        client.execute(
+                "CREATE TABLE closed AS SELECT 2 AS id",
+                "CREATE TABLE bills AS SELECT g AS account_id, g AS region FROM generate_series(1, 5) g");
+        List<String> points = capturePoints("closing", "closed");
+        client.execute("ALTER TABLE closed RENAME id TO account_id", "ALTER TABLE closed ADD region int");
+
+        for (String point : points) {
+            String past = "closed " + point;
+            for (String source : List.of(past, "(SELECT * FROM %s) s".formatted(past))) {
+                for (String column : List.of("account_id", "region")) {
+                    client.assertError(
+                            "42702",
+                            "DELETE FROM bills WHERE %s IN (SELECT %s FROM %s)".formatted(column, column, source));
+                }
+                client.assertError("42702", "SELECT * FROM bills NATURAL JOIN " + source);
+            }
+            client.assertRows(
+                    "SELECT region FROM bills WHERE account_id IN (SELECT c.account_id FROM %s c)".formatted(past),
+                    "2");
+            client.assertRows("SELECT region FROM bills JOIN %s USING (account_id)".formatted(past), "2");
+            client.assertRows("SELECT (SELECT g + account_id FROM generate_series(1, 1) g) FROM " + past, "3");
+        }
+    }
+
+    @Test
+    void preparesAReadWhoseTimeDecidesItsColumns() throws SQLException {
+        client.execute("CREATE TABLE tolls AS SELECT 1 AS id");
+        String earlierTime = client.queryRows("SELECT now()::text").getFirst();
+        client.execute("ALTER TABLE tolls ADD note text");
+        String laterTime = client.queryRows("SELECT now()::text").getFirst();
+
+        // The driver describes the statement for an untyped parameter, and the portal for a typed one.
+        for (int sqlType : List.of(Types.OTHER, Types.VARCHAR)) {
+            String sql = "SELECT * FROM tolls FOR SYSTEM_TIME AS OF CAST(? AS timestamptz) t" + sqlType;
+            try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
+                for (int index = 0; index < 12; index++) {
+                    boolean isLater = index == 8;
+                    statement.setObject(1, isLater ? laterTime : earlierTime, sqlType);
+                    try (ResultSet rows = statement.executeQuery()) {
+                        assertThat(rows.getMetaData().getColumnCount()).isEqualTo(isLater ? 2 : 1);
+                        assertThat(rows.next()).isTrue();
+                        assertThat(rows.getInt("id")).isEqualTo(1);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "NE3: Parse resolves the names in the present table", withExceptions = SQLException.class)
+    void readsADroppedColumnWithATimeParameter() throws SQLException {
+        client.execute("CREATE TABLE duties AS SELECT 1 AS id, 5 AS amount");
+        String time = client.queryRows("SELECT now()::text").getFirst();
+        client.execute("ALTER TABLE duties DROP amount");
+
+        try (PreparedStatement statement =
+                client.connection().prepareStatement("SELECT amount FROM duties FOR SYSTEM_TIME AS OF ?")) {
+            statement.setObject(1, time, Types.OTHER);
+            try (ResultSet rows = statement.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt(1)).isEqualTo(5);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "NE5: the asterisk of a function has the present column order",
+            withExceptions = AssertionError.class)
+    void keepsTheColumnOrderOfAFunctionsAsterisk() throws SQLException {
+        client.execute(
+                "CREATE TABLE journal AS SELECT 1 AS id, 10 AS debit, 20 AS credit",
+                "CREATE FUNCTION list_journal() RETURNS TABLE (id int, debit int, credit int) LANGUAGE sql AS 'TABLE journal'",
+                "CREATE SNAPSHOT ordered FOR TABLE journal",
+                "ALTER TABLE journal DROP debit",
+                "ALTER TABLE journal ADD debit int",
+                "SET gangway.snapshot = ordered");
+
+        client.assertRows("SELECT debit, credit FROM list_journal()", "10|20");
+    }
+
+    @Test
+    void refusesToRoundAFloatWhateverItsTextIs() throws SQLException {
+        client.execute(
+                "CREATE TABLE rates AS SELECT 1 AS id, 0.1::float8 + 0.2::float8 AS rate",
+                "CREATE SNAPSHOT inexact FOR TABLE rates",
+                "UPDATE rates SET rate = 0.5",
+                "CREATE SNAPSHOT exact FOR TABLE rates",
+                "DROP TABLE rates",
+                "CREATE TABLE rates (id int, rate numeric)",
+                "CREATE VIEW current_rates AS TABLE rates",
+                "SET extra_float_digits = 0");
+
+        client.assertError("0A000", "RESTORE TABLE rates FOR SNAPSHOT inexact");
+        client.execute("RESTORE TABLE rates FOR SNAPSHOT exact");
+        client.assertRows("TABLE rates", "1|0.5");
     }
 
     @Test

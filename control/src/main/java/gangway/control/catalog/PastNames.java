@@ -29,6 +29,32 @@ public record PastNames(@Nullable View view, long timeMicros) {
     }
 
     /**
+     * Like {@link #findTableId}, in a snapshot, whose names also reveal the renames that preceded cluster version 2.
+     *
+     * @param presentId the table that has {@code name} now
+     * @param recordedName the name of that table at that time according to its history, if that has the time
+     */
+    public @Nullable Long findSnapshotTableId(
+            QualifiedName name,
+            @Nullable Long presentId,
+            @Nullable QualifiedName recordedName,
+            NamedSnapshot snapshot) {
+        Long sameTableId = presentId != null && snapshot.hasTable(presentId) ? presentId : null;
+        if (view != null && view.bindingMicros() == 0 && recordedName != null) {
+            if (sameTableId == null && !recordedName.equals(name)) {
+                return null;
+            }
+            // An unrecorded rename preceded the view, unless it changed the name of the view's dependency.
+            if (sameTableId != null
+                    && !recordedName.equals(snapshot.getTableName(sameTableId))
+                    && view.definition().getOriginalName(name).equals(name)) {
+                return snapshot.tableIdsByName().getOrDefault(name, sameTableId);
+            }
+        }
+        return findTableId(name, sameTableId, snapshot.tableIdsByName()::get);
+    }
+
+    /**
      * Returns, by the id of each column of {@code present}, the index of the column of {@code pastColumns} that it means. It omits
      * the columns that mean none.
      *
@@ -67,9 +93,8 @@ public record PastNames(@Nullable View view, long timeMicros) {
         if (view != null && view.bindingMicros() != 0 && view.bindingMicros() <= timeMicros) {
             return sameObject;
         }
-        // A view without a binding time is taken to be the earlier one if its object has been renamed since its
-        // creation.
-        if (view != null && view.bindingMicros() == 0 && sameObject != null && !writtenName.equals(presentName)) {
+        // A view without a binding time precedes every rename that the history has recorded.
+        if (view != null && view.bindingMicros() == 0 && sameObject != null) {
             return sameObject;
         }
         T named = findByPastName.apply(writtenName);

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Epoch;
@@ -92,14 +93,25 @@ final class RestoredColumns {
         } catch (SqlException refusal) {
             String name = SqlText.quoteIdentifier(source.name());
             String value = "%s::%s".formatted(name, column.type());
-            String sql = "SELECT 1 FROM %s WHERE %s::%s::text IS DISTINCT FROM %s::text LIMIT 1"
-                    .formatted(pastTableSql, value, source.type(), name);
+            String restored = "%s::%s".formatted(value, source.type());
+            String condition = "%s::text IS DISTINCT FROM %s::text".formatted(restored, name);
+            if (hasFloats(source.type())) {
+                // Their text is rounded if extra_float_digits is not positive.
+                condition += " OR %s IS DISTINCT FROM %s".formatted(restored, name);
+            }
+            String sql = "SELECT 1 FROM %s WHERE %s LIMIT 1".formatted(pastTableSql, condition);
             if (!returnsNoRows(queries, sql)) {
                 throw refusal;
             }
             addSource(column, source);
             valuesByQuotedName.put(SqlText.quoteIdentifier(column.name()), value);
         }
+    }
+
+    private static boolean hasFloats(DataType type) {
+        return type.kind() == TypeKind.ARRAY
+                ? hasFloats(type.requireElementType())
+                : type.kind() == TypeKind.REAL || type.kind() == TypeKind.DOUBLE;
     }
 
     /** A cast that does not exist or fails counts as a row. */

@@ -149,7 +149,7 @@ final class ExtendedQueryHandler {
             }
             case 'P' -> {
                 Portal portal = session.getPortals().getPortal(name);
-                describeColumns(portal.getColumns(), portal.getFormats());
+                describeColumns(portal.describeResult(), portal.getFormats());
             }
             default ->
                 throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid DESCRIBE message subtype " + (int) kind);

@@ -143,10 +143,14 @@ public record PastResolver(
                     "snapshot \"%s\" can be read once its transaction has committed".formatted(snapshot.name()));
         }
         PastNames names = new PastNames(reader, snapshot.timeMicros());
-        Long tableId = names.findTableId(
+        Long presentId = relation instanceof TableDefinition table ? table.id() : null;
+        PastTables.Version presentVersion =
+                presentId == null ? null : PastTables.findEpochVersion(catalog, presentId, snapshot.timeMicros());
+        Long tableId = names.findSnapshotTableId(
                 name,
-                relation instanceof TableDefinition table && snapshot.hasTable(table.id()) ? table.id() : null,
-                snapshot.tableIdsByName()::get);
+                presentId,
+                presentVersion == null ? null : presentVersion.findName(snapshot.timeMicros()),
+                snapshot);
         if (tableId == null) {
             if (point.isRequired() && relation instanceof TableDefinition) {
                 throw new SqlException(

@@ -7,6 +7,7 @@ import gangway.columnar.Values;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values and, once it has started, its unread rows. A cursor is a named portal. */
@@ -16,6 +17,9 @@ public final class Portal {
     private final ValueFormats formats;
     private @Nullable List<ResultColumn> columns;
     private @Nullable StatementResult result;
+
+    /** Not null if a Describe message may replace {@code columns} by those of {@code result}. */
+    private @Nullable Consumer<List<ResultColumn>> onColumnChange;
 
     Portal(
             PreparedStatement statement,
@@ -64,6 +68,28 @@ public final class Portal {
         result = dispatcher.executeStatement(statement, parameters);
         columns = ((StatementResult.Rows) result).columns();
         formats.requireValueCount(columns.size());
+        return columns;
+    }
+
+    /**
+     * Starts a query whose columns depend on its parameters, and returns them. If they differ from the statement's, the client must
+     * describe this portal before it executes it, which calls {@code listener}.
+     */
+    List<ResultColumn> startPastQuery(StatementDispatcher dispatcher, Consumer<List<ResultColumn>> listener) {
+        result = dispatcher.executeStatement(statement, parameters);
+        onColumnChange = listener;
+        return ((StatementResult.Rows) result).columns();
+    }
+
+    /** Returns the columns for a Describe message, or null if the statement returns no rows. */
+    public @Nullable List<ResultColumn> describeResult() {
+        if (onColumnChange != null
+                && result instanceof StatementResult.Rows rows
+                && !describesColumns(rows.columns())) {
+            formats.requireValueCount(rows.columns().size());
+            columns = rows.columns();
+            onColumnChange.accept(rows.columns());
+        }
         return columns;
     }
 

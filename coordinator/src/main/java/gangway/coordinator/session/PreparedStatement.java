@@ -52,6 +52,10 @@ public record PreparedStatement(
         return new PreparedStatement(sql, syntax, query, declaredTypes, parameterTypes, newColumns, sentSql);
     }
 
+    boolean hasTimeParameter() {
+        return readsStoredRelations() && requireQuery().prepared().hasTimeParameter();
+    }
+
     PreparedStatement withSentSql(String newSentSql) {
         return new PreparedStatement(sql, syntax, query, declaredTypes, parameterTypes, columns, newSentSql);
     }

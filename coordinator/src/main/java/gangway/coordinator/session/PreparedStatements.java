@@ -100,6 +100,13 @@ public final class PreparedStatements {
                 name, (_, entry) -> new Entry(statement, columns, entry.allocation(), entry.preparer()));
     }
 
+    /** Does nothing if the statement {@code name} has been closed, or no longer has the text {@code sql}. */
+    void replaceColumnsIfCurrent(String name, String sql, List<ResultColumn> columns) {
+        if (statementsByName.containsKey(name) && getStatement(name).sql().equals(sql)) {
+            replaceColumns(name, columns);
+        }
+    }
+
     /** Frees the analysis of a large unnamed statement, which drivers never close and rarely use again. */
     void discardUnnamedAnalysis() {
         Entry entry = statementsByName.get("");

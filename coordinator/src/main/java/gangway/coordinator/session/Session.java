@@ -10,6 +10,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
@@ -38,6 +39,7 @@ public final class Session implements AutoCloseable {
     private final int secretKey;
     private final Runnable onClose;
     private final PreparedStatements preparedStatements = new PreparedStatements();
+    private final PastResultColumns pastColumns = new PastResultColumns();
     private final Portals portals;
     private final QueryRunner queries;
     private final TransactionControl transactionControl;
@@ -140,7 +142,7 @@ public final class Session implements AutoCloseable {
             PreparedStatement prepared = statement == null
                     ? PreparedStatement.EMPTY
                     : dispatcher.prepareStatement(statement, parameterTypes);
-            return name.isEmpty() ? prepared : dispatcher.refreshColumns(prepared);
+            return name.isEmpty() ? prepared : predictColumns(prepared);
         });
     }
 
@@ -149,10 +151,13 @@ public final class Session implements AutoCloseable {
         PreparedStatement statement = preparedStatements.getStatement(name);
         if (preparedStatements.markDescribed(name)) {
             state.startStatement(statement.sql());
-            preparedStatements.replaceColumns(
-                    name, dispatcher.refreshColumns(statement).columns());
+            preparedStatements.replaceColumns(name, predictColumns(statement).columns());
         }
         return preparedStatements.getStatement(name);
+    }
+
+    private PreparedStatement predictColumns(PreparedStatement statement) {
+        return pastColumns.applyLatestColumns(dispatcher.refreshColumns(statement));
     }
 
     /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */
@@ -180,7 +185,16 @@ public final class Session implements AutoCloseable {
         if (statement.readsStoredRelations()) {
             // A query reads the version of its Bind message, whatever precedes its Execute message.
             if (preparedStatements.markDescribed(statementName)) {
-                preparedStatements.replaceColumns(statementName, portal.startUndescribedQuery(dispatcher));
+                List<ResultColumn> columns = portal.startUndescribedQuery(dispatcher);
+                preparedStatements.replaceColumns(statementName, columns);
+                pastColumns.recordColumns(statement, columns);
+            } else if (statement.hasTimeParameter()) {
+                pastColumns.recordColumns(
+                        statement,
+                        portal.startPastQuery(
+                                dispatcher,
+                                columns -> preparedStatements.replaceColumnsIfCurrent(
+                                        statementName, statement.sql(), columns)));
             } else {
                 portal.resumeExecution(dispatcher);
             }

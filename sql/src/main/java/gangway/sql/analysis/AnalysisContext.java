@@ -1,5 +1,7 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import gangway.columnar.SqlException;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
@@ -73,6 +75,9 @@ final class AnalysisContext {
 
     /** The columns of past tables that views have read so far, and whose types differ from the present ones. */
     int convertedColumnCount;
+
+    /** The column names that the past tables of the statement's own text have only in the present, once for each table reference. */
+    final Multiset<String> laterColumnNames = HashMultiset.create();
 
     /** The number of views whose queries are being bound. */
     int viewDepth;

@@ -146,7 +146,7 @@ final class ExpressionAnalyzer {
             case Literal literal -> resolveLiteral(literal);
             case QualifiedInterval interval -> new CastAnalyzer(this).analyzeInterval(interval);
             case ParameterReference parameter -> resolveParameter(parameter.number());
-            case ColumnName column -> scope.resolveColumn(column.parts());
+            case ColumnName column -> scope.resolveColumn(column.parts(), context.laterColumnNames);
             case OperatorCall call -> resolveOperator(call.symbol(), call.operands());
             case Conjunction conjunction -> new And(analyzeConditions("AND", conjunction, conjunction.operands()));
             case Disjunction disjunction -> new Or(analyzeConditions("OR", disjunction, disjunction.operands()));

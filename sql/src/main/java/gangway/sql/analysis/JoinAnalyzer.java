@@ -38,6 +38,9 @@ final class JoinAnalyzer {
         List<Field> mergedFields = new ArrayList<>();
         List<String> columnNames =
                 join.isNatural() ? findCommonNames(left.namespace(), right.namespace()) : join.usingColumns();
+        if (join.isNatural()) {
+            rejectLaterNames(names, columnNames);
+        }
         for (String name : columnNames) {
             Expression leftValue = findUsingColumn(left, name, "left");
             Expression rightValue = findUsingColumn(right, name, "right");
@@ -70,6 +73,19 @@ final class JoinAnalyzer {
                 new Namespace(names.tables(), fields));
     }
 
+    /** Throws 42702 if the present tables might have another common column. With a session's snapshot, both inputs are of one time. */
+    private void rejectLaterNames(Namespace names, List<String> commonNames) {
+        for (Field field : names.fields()) {
+            if (!blockScope.isStoredText()
+                    && context.laterColumnNames.contains(field.name())
+                    && !commonNames.contains(field.name())
+                    && context.pastRelations != null
+                    && context.pastRelations.findDefaultPoint() == null) {
+                throw Scope.createLaterNameError(field.name());
+            }
+        }
+    }
+
     private static List<String> findCommonNames(Namespace left, Namespace right) {
         return left.fields().stream()
                 .map(Field::name)
@@ -79,6 +95,9 @@ final class JoinAnalyzer {
 
     private static Expression findUsingColumn(Source source, String name, String side) {
         List<Field> matches = Field.selectByName(source.namespace().fields(), name);
+        if (matches.isEmpty()) {
+            matches = source.namespace().selectHiddenFields(name);
+        }
         if (matches.isEmpty()) {
             throw new SqlException(
                     SqlState.UNDEFINED_COLUMN,

@@ -1,5 +1,6 @@
 package gangway.sql.analysis;
 
+import com.google.common.collect.Multiset;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
@@ -112,7 +113,8 @@ record Scope(
         return scope;
     }
 
-    Expression resolveColumn(List<String> parts) {
+    /** See {@link AnalysisContext#laterColumnNames}. */
+    Expression resolveColumn(List<String> parts, Multiset<String> laterColumnNames) {
         String name = parts.getLast();
         List<Field> fields;
         if (parts.size() > 1) {
@@ -127,6 +129,10 @@ record Scope(
                 throw SqlException.createUnsupported("the whole-row reference \"" + name + "\"");
             }
             fields = owner == null ? findHiddenFields(name) : owner.namespace.fields();
+            // A hidden field accounts for one occurrence of its name.
+            if (!isStoredText && !fields.isEmpty() && laterColumnNames.count(name) > (owner == null ? 1 : 0)) {
+                rejectOuterReference(name, owner != null);
+            }
         }
         List<Field> matches = Field.selectByName(fields, name);
         if (matches.isEmpty()) {
@@ -163,6 +169,26 @@ record Scope(
             throw SqlException.createUnsupported("a row value in this context");
         }
         return table.fields().getFirst().value();
+    }
+
+    /** Throws 42702 unless the innermost scope with columns has {@code name}. Its items may pass on those of a past table. */
+    private void rejectOuterReference(String name, boolean isVisible) {
+        Scope innermost = findScope(scope -> !scope.namespace.fields().isEmpty());
+        if (innermost == null) {
+            return;
+        }
+        Namespace names = innermost.namespace;
+        if ((isVisible ? Field.selectByName(names.fields(), name) : names.selectHiddenFields(name)).isEmpty()) {
+            throw createLaterNameError(name);
+        }
+    }
+
+    static SqlException createLaterNameError(String name) {
+        return new SqlException(
+                SqlState.AMBIGUOUS_COLUMN,
+                "column reference \"%s\" is ambiguous, because a table that is read in the past got a column of that name later"
+                        .formatted(name),
+                "Qualify the column with the name of its table, and give a natural join an explicit condition.");
     }
 
     /** Returns the hidden fields called {@code name} of the innermost scope that has any. */

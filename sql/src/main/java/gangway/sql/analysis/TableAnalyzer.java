@@ -124,6 +124,12 @@ final class TableAnalyzer {
                 List.copyOf(mapPresentFields(past, present, scan).values());
         List<Field> fields = new ArrayList<>(showsPresent ? presentFields : pastFields);
         Set<String> names = new HashSet<>(Lists.transform(fields, Field::name));
+        if (!showsPresent) {
+            present.columns().stream()
+                    .map(ColumnDefinition::name)
+                    .filter(name -> !names.contains(name))
+                    .forEach(context.laterColumnNames::add);
+        }
         for (Field field : showsPresent ? pastFields : presentFields) {
             if (names.add(field.name())) {
                 fields.add(new Field(field.name(), field.value(), /* isHidden= */ true));
