@@ -210,8 +210,6 @@ final class OpenTransactionTest extends ClientTestBase {
     void bufferedUpsertsDoNotConflictWithOtherKeysOrEarlierCommits() throws SQLException {
         execute(client, KEYED_TABLE_SQL, "BEGIN", UPSERT_SQL.formatted(1, 11));
         execute(otherClient, "UPDATE # SET v = 21 WHERE k = 2", "INSERT INTO # VALUES (3, 30)");
-        // A query of the client's coordinator brings its catalog replica up to date.
-        assertThat(cluster.queryRows("TABLE " + name)).hasSize(3);
         execute(client, UPSERT_SQL.formatted(2, 22));
         execute(otherClient, "DELETE FROM # WHERE k = 3");
         assertRows("1|11", "2|22");
@@ -219,6 +217,69 @@ final class OpenTransactionTest extends ClientTestBase {
         execute(client, "COMMIT");
 
         assertRows("1|11", "2|22", "4|40");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"INSERT INTO # VALUES (-%s, 0); 1", "UPDATE # SET v = %s WHERE k = 1; 4"})
+    void bufferedUpsertsShareTicketsBesideWritersOfOtherKeys(String otherSql, int expectedTicketCount) throws SQLException {
+        execute(client, KEYED_TABLE_SQL, "BEGIN", "SET LOCAL application_name = '#'");
+        for (int key = 10; key < 30; key++) {
+            execute(client, UPSERT_SQL.formatted(key, 0));
+            execute(otherClient, otherSql.formatted(key));
+        }
+        execute(client, "COMMIT");
+
+        client.assertRows("SELECT count(*) FROM %s WHERE k >= 10".formatted(name), "20");
+        client.assertRows(
+                "SELECT count(*) FROM gangway.tickets WHERE application_name = '%s'".formatted(name),
+                String.valueOf(expectedTicketCount));
+    }
+
+    @Test
+    void bufferedUpsertsFollowUpdatesOfAnotherCoordinator() throws SQLException {
+        execute(client, KEYED_TABLE_SQL, "INSERT INTO # SELECT generate_series(3, 40), 0", "BEGIN");
+        for (int key = 1; key <= 40; key++) {
+            execute(otherClient, "UPDATE # SET v = -1 WHERE k = " + key);
+            execute(client, UPSERT_SQL.formatted(key, 1));
+        }
+        execute(client, "COMMIT");
+
+        client.assertRows("SELECT sum(v) FROM " + name, "40");
+    }
+
+    @Test
+    void bufferedUpsertFollowsDeletionOfItsKey() throws SQLException {
+        upsertDeletedKeys(3);
+    }
+
+    @Test
+    @ExpectedToFail("ND1")
+    void bufferedUpsertsFollowManyDeletionsOfTheirKeys() throws SQLException {
+        upsertDeletedKeys(10);
+    }
+
+    @Test
+    @ExpectedToFail("ND3")
+    void bufferedUpsertSurvivesLayoutChangeAfterWriteOfAnotherKey() throws SQLException {
+        execute(client, KEYED_TABLE_SQL, "BEGIN", UPSERT_SQL.formatted(1, 11));
+        execute(otherClient, "UPDATE # SET v = 21 WHERE k = 2", "ALTER TABLE # SET (shards = 7)");
+        execute(client, "COMMIT");
+
+        assertRows("1|11", "2|21");
+    }
+
+    /** Upserts {@code keyCount} keys in one transaction, each after another transaction has deleted it. */
+    private void upsertDeletedKeys(int keyCount) throws SQLException {
+        execute(client, KEYED_TABLE_SQL, "INSERT INTO # SELECT generate_series(3, 40), 0", "BEGIN", UPSERT_SQL.formatted(0, 0));
+        for (int key = 1; key <= keyCount; key++) {
+            execute(otherClient, "DELETE FROM # WHERE k = " + key);
+            execute(client, UPSERT_SQL.formatted(key, 1));
+        }
+        execute(client, "COMMIT");
+
+        client.assertRows("SELECT sum(v) FROM " + name, String.valueOf(keyCount));
     }
 
     @Test

@@ -144,6 +144,20 @@ public record WriteHistory(
                         .toList());
     }
 
+    /** Returns whether a commit after {@code version} is known to have added or updated a row with one of the enforced {@code keys}. */
+    public boolean hasKeyAfter(long version, KeyHashes keys) {
+        return listInsertionsAfter(version).stream()
+                .map(Insertion::findEnforcedKeys)
+                .anyMatch(writtenKeys -> writtenKeys != null && !keys.isDisjoint(writtenKeys));
+    }
+
+    /** Returns whether a commit after {@code version} may have changed a key that {@link #hasKeyAfter} does not find, as a deletion does. */
+    public boolean hasUnknownKeysAfter(long version) {
+        return completeAfterVersion > version
+                || (!deletions.isEmpty() && deletions.getLast().commitVersion() > version)
+                || listInsertionsAfter(version).stream().anyMatch(insertion -> insertion.findEnforcedKeys() == null);
+    }
+
     List<Deletion> listDeletionsAfter(long version) {
         return listAfter(deletions, Deletion::commitVersion, version);
     }

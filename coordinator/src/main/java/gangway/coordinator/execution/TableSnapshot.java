@@ -12,6 +12,10 @@ import gangway.coordinator.cluster.SnapshotPin;
  * @param release closes {@code pin}
  */
 public record TableSnapshot(long tableId, SnapshotPin pin, Runnable release) {
+    public long getCatalogVersion() {
+        return pin.catalog.resultNow().version();
+    }
+
     /** Returns whether the table has other rows in {@code latest}. A compaction or a layout change leaves them the same. */
     public boolean isOutdated(Catalog latest) {
         Table pinned = pin.catalog.resultNow().tables().get(tableId);

@@ -7,11 +7,13 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
+import gangway.control.catalog.KeyHashes;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.WritePlanner;
 import gangway.coordinator.state.Settings;
 import gangway.engine.vector.BatchSizes;
+import gangway.engine.vector.TableKeyHasher;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
@@ -24,6 +26,7 @@ import gangway.planner.ExecutionTarget;
 import gangway.planner.Planner;
 import gangway.sql.analysis.CheckConstraints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -135,6 +138,13 @@ final class ChangeInput {
         Batch batch = Batch.fromRows(table.getColumnTypes(), Lists.transform(rows, Row::values));
         new RowChecker(table, CheckConstraints.compileChecks(table, context), context).checkRows(batch);
         BatchSizes.checkStoredRows(batch);
+    }
+
+    /** Returns the hashes of the proposed rows. The table must have exactly one enforced key. */
+    KeyHashes hashKeys() {
+        TableKeyHasher hasher = new TableKeyHasher(table, Iterables.getOnlyElement(table.listEnforcedKeys()).columnIds());
+        long[] hashes = hasher.hashKeys(Batch.fromRows(table.getColumnTypes(), Lists.transform(rows, Row::values)));
+        return new KeyHashes(List.of(), Arrays.stream(hashes, 0, rows.size()).sorted().toArray());
     }
 
     /** The index of a row is its position. */

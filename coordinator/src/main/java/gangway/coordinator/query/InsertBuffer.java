@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.WriteHistory;
 import gangway.coordinator.execution.TableSnapshot;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
@@ -40,6 +42,9 @@ final class InsertBuffer {
     /** The JDBC driver divides one call into batches of about 256 statements. */
     private static final int MIN_DIVIDED_BATCH_SIZE = 200;
 
+    /** The limit of consecutive flushes for commits whose keys are unknown. Without it, each of those commits would cost a ticket. */
+    private static final int MAX_SPECULATIVE_FLUSH_COUNT = 3;
+
     /** {@code queries} has each analysis once. Each row of {@code input} is one statement. */
     private record Upserts(ChangeInput input, List<AnalyzedQuery> queries, EvaluationContext context) {}
 
@@ -48,6 +53,7 @@ final class InsertBuffer {
     private long upsertBytes;
     private @Nullable TableSnapshot snapshot;
     private int lastUpsertBatchSize;
+    private int speculativeFlushCount;
     private boolean isAnswered;
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
@@ -91,19 +97,18 @@ final class InsertBuffer {
         return checker;
     }
 
-    /**
-     * Precedes {@link #appendUpserts}, and returns whether it has synchronized the catalog replica. Upserts share a snapshot only while
-     * no other transaction changes their table, or else they would conflict with a commit that preceded them. Those that follow a large
-     * batch always share it, so that concurrent feeds do not divide each other's writes.
-     */
+    /** Precedes {@link #appendUpserts}, and returns whether it has synchronized the catalog replica. */
     boolean prepareUpserts(TableDefinition table) {
-        if (session.getTransaction().hasSnapshot()
-                || (snapshot != null
-                        && snapshot.tableId() == table.id()
-                        && (lastUpsertBatchSize >= MIN_DIVIDED_BATCH_SIZE
-                                || !snapshot.isOutdated(
-                                        session.getServices().getControlPlane().getCatalog())))) {
+        if (session.getTransaction().hasSnapshot()) {
             return false;
+        }
+        if (snapshot != null && snapshot.tableId() == table.id()) {
+            if (followsDividedBatch()) {
+                return false;
+            }
+            // flushIfKeysChanged must see every commit that has been confirmed.
+            session.synchronizeCatalog();
+            return true;
         }
         if (snapshot != null) {
             flushRows();
@@ -114,6 +119,29 @@ final class InsertBuffer {
         return true;
     }
 
+    /** Such upserts always share the snapshot, so that concurrent feeds do not divide each other's writes. */
+    private boolean followsDividedBatch() {
+        return lastUpsertBatchSize >= MIN_DIVIDED_BATCH_SIZE;
+    }
+
+    /** Ends the snapshot if a key of {@code input} has changed since, or else it would conflict with a commit that preceded it. */
+    private void flushIfKeysChanged(ChangeInput input) {
+        Catalog latest = session.getServices().getControlPlane().getCatalog();
+        if (snapshot == null || snapshot.tableId() != input.getTable().id() || followsDividedBatch() || !snapshot.isOutdated(latest)) {
+            return;
+        }
+        WriteHistory history = requireNonNull(latest.tables().get(snapshot.tableId())).history();
+        long version = snapshot.getCatalogVersion();
+        int flushCount = speculativeFlushCount;
+        if (history.hasKeyAfter(version, input.hashKeys())) {
+            flushRows();
+            speculativeFlushCount = flushCount;
+        } else if (flushCount < MAX_SPECULATIVE_FLUSH_COUNT && history.hasUnknownKeysAfter(version)) {
+            flushRows();
+            speculativeFlushCount = flushCount + 1;
+        }
+    }
+
     /** Takes the checked rows of {@code statements}. */
     @SuppressWarnings(
             "ReferenceEquality") // Statements that differ only in their values share the analysis of the plan cache.
@@ -121,6 +149,7 @@ final class InsertBuffer {
         if (upserts != null && !upserts.input().getTable().equals(input.getTable())) {
             flushRows();
         }
+        flushIfKeysChanged(input);
         if (snapshot == null || snapshot.tableId() != input.getTable().id()) {
             var _ = prepareUpserts(input.getTable());
         }
@@ -189,6 +218,7 @@ final class InsertBuffer {
         upserts = null;
         upsertBytes = 0;
         lastUpsertBatchSize = 0;
+        speculativeFlushCount = 0;
         isAnswered = false;
         if (snapshot != null) {
             snapshot.release().run();
