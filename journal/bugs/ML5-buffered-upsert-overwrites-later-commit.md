@@ -19,6 +19,7 @@ checks find the conflict. Otherwise it runs as before. The attempt checks the wr
 
 A later upsert starts a new buffer if the table has changed, or else it would conflict with a commit that preceded it. One that follows a batch of 200 or more does not, because the JDBC
 driver divides a call at 256, and concurrent feeds would divide each other's writes. That is a new false conflict, but never a missed one.
+[ND2](ND2-upserts-flush-at-each-foreign-commit.md) narrowed this to changes of the upsert's key.
 
 ## Options that were rejected
 

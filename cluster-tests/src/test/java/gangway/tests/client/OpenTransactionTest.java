@@ -2,9 +2,11 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import gangway.tests.fixture.TestCluster;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -223,7 +225,8 @@ final class OpenTransactionTest extends ClientTestBase {
     @CsvSource(
             delimiter = ';',
             value = {"INSERT INTO # VALUES (-%s, 0); 1", "UPDATE # SET v = %s WHERE k = 1; 4"})
-    void bufferedUpsertsShareTicketsBesideWritersOfOtherKeys(String otherSql, int expectedTicketCount) throws SQLException {
+    void bufferedUpsertsShareTicketsBesideWritersOfOtherKeys(String otherSql, int expectedTicketCount)
+            throws SQLException {
         execute(client, KEYED_TABLE_SQL, "BEGIN", "SET LOCAL application_name = '#'");
         for (int key = 10; key < 30; key++) {
             execute(client, UPSERT_SQL.formatted(key, 0));
@@ -261,18 +264,26 @@ final class OpenTransactionTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("ND3")
-    void bufferedUpsertSurvivesLayoutChangeAfterWriteOfAnotherKey() throws SQLException {
+    void layoutChangeWaitsForBufferedUpsert() throws SQLException {
         execute(client, KEYED_TABLE_SQL, "BEGIN", UPSERT_SQL.formatted(1, 11));
-        execute(otherClient, "UPDATE # SET v = 21 WHERE k = 2", "ALTER TABLE # SET (shards = 7)");
-        execute(client, "COMMIT");
+        execute(otherClient, "UPDATE # SET v = 21 WHERE k = 2");
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        execute(otherClient, "ALTER TABLE # SET (shards = 7)");
 
-        assertRows("1|11", "2|21");
+        // The swap is forced only after it has waited for 3 s.
+        assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+        client.assertError("40001", "COMMIT");
+        assertRows("1|10", "2|21");
     }
 
     /** Upserts {@code keyCount} keys in one transaction, each after another transaction has deleted it. */
     private void upsertDeletedKeys(int keyCount) throws SQLException {
-        execute(client, KEYED_TABLE_SQL, "INSERT INTO # SELECT generate_series(3, 40), 0", "BEGIN", UPSERT_SQL.formatted(0, 0));
+        execute(
+                client,
+                KEYED_TABLE_SQL,
+                "INSERT INTO # SELECT generate_series(3, 40), 0",
+                "BEGIN",
+                UPSERT_SQL.formatted(0, 0));
         for (int key = 1; key <= keyCount; key++) {
             execute(otherClient, "DELETE FROM # WHERE k = " + key);
             execute(client, UPSERT_SQL.formatted(key, 1));

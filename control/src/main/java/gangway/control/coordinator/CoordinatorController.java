@@ -240,7 +240,12 @@ public final class CoordinatorController {
      * RequestCompleted} follows, when the replica is exactly that version.
      */
     public List<CoordinatorEffect> pinSnapshot(long requestId) {
-        requests.sendRequest(requestId, new Command.PinSnapshot(requestId));
+        return pinSnapshot(requestId, 0);
+    }
+
+    /** Like the other overload; see {@link Command.PinSnapshot#writtenTableId}. */
+    public List<CoordinatorEffect> pinSnapshot(long requestId, long writtenTableId) {
+        requests.sendRequest(requestId, new Command.PinSnapshot(requestId, writtenTableId));
         return drainEffects();
     }
 

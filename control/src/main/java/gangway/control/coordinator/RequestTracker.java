@@ -176,7 +176,8 @@ final class RequestTracker {
     private void onCommandRefused(Command command) {
         switch (command) {
             case Command.CommitTransaction commit -> failRequest(commit.requestId(), Command.REFUSED_WITHOUT_LEASE);
-            case Command.PinSnapshot(long requestId) -> failRequest(requestId, Command.PinSnapshot.LEASE_EXPIRED);
+            case Command.PinSnapshot(long requestId, long _) ->
+                failRequest(requestId, Command.PinSnapshot.LEASE_EXPIRED);
             case Command.Barrier(long requestId) -> {
                 if (pendingCommands.containsKey(requestId)) {
                     channel.sendCommand(command);
@@ -240,7 +241,7 @@ final class RequestTracker {
         for (Command command : List.copyOf(pendingCommands.values())) {
             if (command instanceof Command.CommitTransaction commit) {
                 failRequest(commit.requestId(), OUTCOME_UNKNOWN);
-            } else if (command instanceof Command.PinSnapshot(long requestId)) {
+            } else if (command instanceof Command.PinSnapshot(long requestId, long _)) {
                 failRequest(requestId, Command.PinSnapshot.LEASE_EXPIRED);
             } else {
                 channel.sendCommand(command);

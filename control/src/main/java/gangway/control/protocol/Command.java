@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.columnar.SinceVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.audit.Login;
@@ -59,8 +60,12 @@ public sealed interface Command {
     /** Changes nothing. Its reply follows the events of every command that was committed before it. */
     record Barrier(long requestId) implements Command {}
 
-    /** Keeps the files of the current catalog version until their release, or the end of the lease. */
-    record PinSnapshot(long requestId) implements Command {
+    /**
+     * Keeps the files of the current catalog version until their release, or the end of the lease.
+     *
+     * @param writtenTableId the table of a buffered write that will read this version, or 0. A layout change of it waits for the pin.
+     */
+    record PinSnapshot(long requestId, @SinceVersion(2) long writtenTableId) implements Command {
         public static final SqlError LEASE_EXPIRED = new SqlError(
                 SqlState.SERIALIZATION_FAILURE, "the snapshot was lost because the coordinator's lease expired");
     }

@@ -49,7 +49,7 @@ public sealed interface ReadRequest {
     /** Returns {@link ReadResult.TeamReservations}. */
     record ListTeamReservations() implements ReadRequest {}
 
-    /** Returns the {@link ReadResult.OpenWriteIds} of the statements that write one of {@code tableIds}. */
+    /** Returns the {@link ReadResult.OpenWriteIds} of the statements that write one of {@code tableIds}. A buffered write has the index of its pin. */
     record ListOpenWrites(List<Long> tableIds) implements ReadRequest {}
 
     /** Returns {@link ReadResult.Generation}. */

@@ -346,7 +346,7 @@ public final class ClusterStateMachine {
         if (request instanceof ReadRequest.GetGeneration) {
             return Suppliers.ofInstance(new ReadResult.Generation(clusterId, LostWrites.getRecoveryIndex(lostWrites)));
         }
-        return new StateReader(getCatalog(), scheduler, tickets, coordinators).prepareRead(request);
+        return new StateReader(getCatalog(), scheduler, tickets, coordinators, pins).prepareRead(request);
     }
 
     public ClusterSnapshot createSnapshot() {
@@ -437,7 +437,8 @@ public final class ClusterStateMachine {
             case Command.AbortWrites(List<Long> writeIds, SqlError error) -> tickets.closeWrites(writeIds, error);
             case Command.Barrier(long requestId) ->
                 coordinators.sendReply(coordinatorId, requestId, context.stateIndex, null);
-            case Command.PinSnapshot(long requestId) -> pinSnapshot(coordinator, requestId);
+            case Command.PinSnapshot(long requestId, long writtenTableId) ->
+                pinSnapshot(coordinator, requestId, writtenTableId);
             case Command.ReleaseSnapshot(long requestId) -> pins.removePin(coordinatorId, requestId);
             case Command.ForgetResult forget -> tickets.requests.forgetResult(forget.request(), forget.ticketId());
             case Command.DrainCoordinator(String name) -> drainCoordinator(name);
@@ -540,11 +541,11 @@ public final class ClusterStateMachine {
         catalogs.applyChanges(List.of(new CatalogChange.RegisterWorker(worker)));
     }
 
-    private void pinSnapshot(CoordinatorRecord coordinator, long requestId) {
+    private void pinSnapshot(CoordinatorRecord coordinator, long requestId, long writtenTableId) {
         int coordinatorId = coordinator.getCoordinatorId();
         if (coordinator.hasLease()) {
             pins.addPin(new SnapshotPins.Pin(
-                    coordinatorId, requestId, context.stateIndex, getCatalog().version()));
+                    coordinatorId, requestId, context.stateIndex, getCatalog().version(), writtenTableId));
         }
         coordinators.sendReply(
                 coordinatorId,

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import gangway.columnar.SinceVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,12 @@ import java.util.Map;
 /** The catalog versions that coordinators keep readable under their leases. A pin holds no threads. */
 public final class SnapshotPins {
     /** The replicated fields of one pin. */
-    public record Pin(int coordinatorId, long requestId, long stateIndex, long catalogVersion) {}
+    public record Pin(
+            int coordinatorId,
+            long requestId,
+            long stateIndex,
+            long catalogVersion,
+            @SinceVersion(2) long writtenTableId) {}
 
     private record PinId(int coordinatorId, long requestId) {}
 
@@ -33,6 +39,14 @@ public final class SnapshotPins {
     /** Returns {@code Long.MAX_VALUE} if there is no pin. */
     long getOldestCatalogVersion() {
         return pins.isEmpty() ? Long.MAX_VALUE : pins.values().iterator().next().catalogVersion();
+    }
+
+    /** Returns the state indexes of the pins of buffered writes to {@code tableIds}. */
+    List<Long> listWriteIndexes(List<Long> tableIds) {
+        return pins.values().stream()
+                .filter(pin -> tableIds.contains(pin.writtenTableId()))
+                .map(Pin::stateIndex)
+                .toList();
     }
 
     /** Returns the pins, oldest first. */

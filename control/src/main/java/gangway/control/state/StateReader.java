@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link ReadRequest}. It changes nothing, so its behavior is no part of the stored format. */
 record StateReader(
-        Catalog catalog, AdmissionScheduler scheduler, TicketRegistry tickets, CoordinatorRegistry coordinators) {
+        Catalog catalog,
+        AdmissionScheduler scheduler,
+        TicketRegistry tickets,
+        CoordinatorRegistry coordinators,
+        SnapshotPins pins) {
     Supplier<ReadResult> prepareRead(ReadRequest request) {
         if (request instanceof ReadRequest.SearchTickets search
                 && search.state().isFinished()) {
@@ -60,7 +64,10 @@ record StateReader(
                         .toList());
             case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
             case ReadRequest.ListOpenWrites(List<Long> tableIds) ->
-                new ReadResult.OpenWriteIds(tickets.writes.listWriteIds(tableIds));
+                new ReadResult.OpenWriteIds(Stream.concat(
+                                tickets.writes.listWriteIds(tableIds).stream(),
+                                pins.listWriteIndexes(tableIds).stream())
+                        .toList());
             case ReadRequest.ListTeams() ->
                 new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
             case ReadRequest.ListCoordinators() -> listLatestBoots();

@@ -204,14 +204,14 @@ public final class ControlPlane {
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), uptime.elapsed(TimeUnit.MICROSECONDS));
     }
 
-    /** Starts to pin the latest catalog version. The caller closes the pin, even if it never gets its catalog. */
-    public SnapshotPin pinSnapshot() {
+    /** Starts to pin the latest catalog version. The caller closes the pin, even if it never gets its catalog. See {@link Command.PinSnapshot}. */
+    public SnapshotPin pinSnapshot(long writtenTableId) {
         long requestId = controller.allocateId();
         SnapshotPin pin = new SnapshotPin(this, requestId);
         enqueueStep(_ -> {
             pinsByRequestId.put(requestId, pin);
             pendingRequests.put(requestId, pin.catalog);
-            return controller.pinSnapshot(requestId);
+            return controller.pinSnapshot(requestId, writtenTableId);
         });
         return pin;
     }

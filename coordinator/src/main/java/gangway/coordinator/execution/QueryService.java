@@ -207,14 +207,16 @@ public final class QueryService implements AutoCloseable {
         long queryId = services.controlPlane().allocateQueryId();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         Demand demand = execution.planDemand();
+        TableSnapshot tableSnapshot = specification.transaction().tableSnapshot();
         // A snapshot cannot write the new layout, so its wait would end in a conflict.
-        CompletableFuture<?> pause = specification.transaction().snapshot() != null
-                ? null
-                : services.controlPlane()
-                        .getWritePauses()
-                        .findPauseOfWrite(
-                                execution.getWrittenTableId(),
-                                specification.transaction().changes());
+        CompletableFuture<?> pause =
+                specification.transaction().snapshot() != null || (tableSnapshot != null && tableSnapshot.isOpenWrite())
+                        ? null
+                        : services.controlPlane()
+                                .getWritePauses()
+                                .findPauseOfWrite(
+                                        execution.getWrittenTableId(),
+                                        specification.transaction().changes());
         if (pause != null) {
             Blocking.awaitFuture(pause);
             demand = execution.planDemand();

@@ -9,9 +9,10 @@ import gangway.coordinator.cluster.SnapshotPin;
  * change of its keys.
  *
  * @param pin has its catalog
+ * @param isOpenWrite whether a layout change of the table waits for {@code pin}
  * @param release closes {@code pin}
  */
-public record TableSnapshot(long tableId, SnapshotPin pin, Runnable release) {
+public record TableSnapshot(long tableId, SnapshotPin pin, boolean isOpenWrite, Runnable release) {
     public long getCatalogVersion() {
         return pin.catalog.resultNow().version();
     }

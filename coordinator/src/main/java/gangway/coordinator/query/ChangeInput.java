@@ -142,9 +142,11 @@ final class ChangeInput {
 
     /** Returns the hashes of the proposed rows. The table must have exactly one enforced key. */
     KeyHashes hashKeys() {
-        TableKeyHasher hasher = new TableKeyHasher(table, Iterables.getOnlyElement(table.listEnforcedKeys()).columnIds());
+        TableKeyHasher hasher = new TableKeyHasher(
+                table, Iterables.getOnlyElement(table.listEnforcedKeys()).columnIds());
         long[] hashes = hasher.hashKeys(Batch.fromRows(table.getColumnTypes(), Lists.transform(rows, Row::values)));
-        return new KeyHashes(List.of(), Arrays.stream(hashes, 0, rows.size()).sorted().toArray());
+        return new KeyHashes(
+                List.of(), Arrays.stream(hashes, 0, rows.size()).sorted().toArray());
     }
 
     /** The index of a row is its position. */

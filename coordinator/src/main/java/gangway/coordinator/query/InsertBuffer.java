@@ -45,6 +45,8 @@ final class InsertBuffer {
     /** The limit of consecutive flushes for commits whose keys are unknown. Without it, each of those commits would cost a ticket. */
     private static final int MAX_SPECULATIVE_FLUSH_COUNT = 3;
 
+    private static final int MIN_BARRIER_SAMPLE_COUNT = 8;
+
     /** {@code queries} has each analysis once. Each row of {@code input} is one statement. */
     private record Upserts(ChangeInput input, List<AnalyzedQuery> queries, EvaluationContext context) {}
 
@@ -54,6 +56,9 @@ final class InsertBuffer {
     private @Nullable TableSnapshot snapshot;
     private int lastUpsertBatchSize;
     private int speculativeFlushCount;
+    private long lastUpsertNanos;
+    private long minBarrierNanos = Long.MAX_VALUE;
+    private long barrierCount;
     private boolean isAnswered;
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
@@ -103,12 +108,7 @@ final class InsertBuffer {
             return false;
         }
         if (snapshot != null && snapshot.tableId() == table.id()) {
-            if (followsDividedBatch()) {
-                return false;
-            }
-            // flushIfKeysChanged must see every commit that has been confirmed.
-            session.synchronizeCatalog();
-            return true;
+            return !followsDividedBatch() && synchronizeAfterDelay();
         }
         if (snapshot != null) {
             flushRows();
@@ -116,6 +116,21 @@ final class InsertBuffer {
         session.reportMissingLeader();
         snapshot = session.getTransaction()
                 .takeTableSnapshot(table.id(), session.getLatestIdentity().team());
+        return true;
+    }
+
+    /**
+     * Lets {@link #flushIfKeysChanged} see the commits since the last upsert, and returns whether that took a barrier. A barrier for each
+     * upsert would triple its time, and no commit starts and ends in less time than the fastest barrier.
+     */
+    private boolean synchronizeAfterDelay() {
+        long startNanos = System.nanoTime();
+        if (barrierCount >= MIN_BARRIER_SAMPLE_COUNT && startNanos - lastUpsertNanos < minBarrierNanos) {
+            return false;
+        }
+        session.synchronizeCatalog();
+        minBarrierNanos = Math.min(minBarrierNanos, System.nanoTime() - startNanos);
+        barrierCount++;
         return true;
     }
 
@@ -127,10 +142,14 @@ final class InsertBuffer {
     /** Ends the snapshot if a key of {@code input} has changed since, or else it would conflict with a commit that preceded it. */
     private void flushIfKeysChanged(ChangeInput input) {
         Catalog latest = session.getServices().getControlPlane().getCatalog();
-        if (snapshot == null || snapshot.tableId() != input.getTable().id() || followsDividedBatch() || !snapshot.isOutdated(latest)) {
+        if (snapshot == null
+                || snapshot.tableId() != input.getTable().id()
+                || followsDividedBatch()
+                || !snapshot.isOutdated(latest)) {
             return;
         }
-        WriteHistory history = requireNonNull(latest.tables().get(snapshot.tableId())).history();
+        WriteHistory history =
+                requireNonNull(latest.tables().get(snapshot.tableId())).history();
         long version = snapshot.getCatalogVersion();
         int flushCount = speculativeFlushCount;
         if (history.hasKeyAfter(version, input.hashKeys())) {
@@ -166,6 +185,7 @@ final class InsertBuffer {
         }
         upserts.input().addInput(input, upserts.input().getRows().size());
         upsertBytes += input.estimateBytes();
+        lastUpsertNanos = System.nanoTime();
         flushIfFull();
     }
 
@@ -193,10 +213,10 @@ final class InsertBuffer {
     void flushRows() {
         // These go first, because the later writes of the transaction may not apply to the version of their snapshot.
         if (upserts != null) {
-            var _ = new ChangeRunner(
-                            session,
-                            tickets,
-                            session.getTransaction().isSingleStatement() && !isAnswered ? null : snapshot)
+            if (session.getTransaction().isSingleStatement() && !isAnswered) {
+                releaseSnapshot();
+            }
+            var _ = new ChangeRunner(session, tickets, snapshot)
                     .storeChanges(
                             upserts.input(),
                             upserts.queries(),
@@ -211,6 +231,13 @@ final class InsertBuffer {
         discardRows();
     }
 
+    private void releaseSnapshot() {
+        if (snapshot != null) {
+            snapshot.release().run();
+            snapshot = null;
+        }
+    }
+
     void discardRows() {
         rowsByTableId.clear();
         checkersByTableId.clear();
@@ -220,10 +247,7 @@ final class InsertBuffer {
         lastUpsertBatchSize = 0;
         speculativeFlushCount = 0;
         isAnswered = false;
-        if (snapshot != null) {
-            snapshot.release().run();
-            snapshot = null;
-        }
+        releaseSnapshot();
         if (allocation != null) {
             allocation.close();
             allocation = null;

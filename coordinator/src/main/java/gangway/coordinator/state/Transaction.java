@@ -206,8 +206,7 @@ public final class Transaction {
 
     /** Pins the latest version, which the catalog replica then includes. The caller releases the result. */
     public TableSnapshot takeTableSnapshot(long tableId, String teamName) {
-        TransactionSnapshot snapshot = catalogs.pinLatestVersion(teamName);
-        return new TableSnapshot(tableId, snapshot.pin(), snapshot::close);
+        return catalogs.takeTableSnapshot(tableId, teamName);
     }
 
     boolean hasAccessedData() {

@@ -2,6 +2,7 @@ package gangway.coordinator.state;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CatalogOverlay;
@@ -9,9 +10,11 @@ import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.execution.TableSnapshot;
 import gangway.coordinator.execution.TransactionView;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -150,18 +153,38 @@ final class TransactionCatalog {
     }
 
     void takeSnapshot(String teamName) {
-        snapshot = pinLatestVersion(teamName);
+        snapshot = pinLatestVersion(teamName, 0);
         invalidateCache();
     }
 
-    TransactionSnapshot pinLatestVersion(String teamName) {
+    /** From cluster version 2, a layout change treats the pin as an open write. So it waits for a pause, like a new write. */
+    TableSnapshot takeTableSnapshot(long tableId, String teamName) {
+        boolean isOpenWrite = ClusterVersion.isActive(2);
+        while (true) {
+            TransactionSnapshot pinned = pinLatestVersion(teamName, isOpenWrite ? tableId : 0);
+            // Only now does the replica have every pause that preceded the pin.
+            CompletableFuture<?> pause = isOpenWrite
+                    ? controlPlane
+                            .getWritePauses()
+                            .findPauseOfWrite(tableId, captureView().changes())
+                    : null;
+            if (pause == null) {
+                return new TableSnapshot(tableId, pinned.pin(), isOpenWrite, pinned::close);
+            }
+            pinned.close();
+            cancellation.awaitFuture(pause);
+        }
+    }
+
+    private TransactionSnapshot pinLatestVersion(String teamName, long writtenTableId) {
         Team team = controlPlane.getCatalog().teams().get(teamName);
         return TransactionSnapshot.takeSnapshot(
                 controlPlane,
                 cancellation,
                 memory,
                 teamName,
-                (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis());
+                (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis(),
+                writtenTableId);
     }
 
     void closeSnapshot() {

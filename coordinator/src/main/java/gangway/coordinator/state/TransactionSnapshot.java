@@ -14,8 +14,9 @@ record TransactionSnapshot(SnapshotPin pin, SnapshotMemory.Reservation reservati
             Cancellation cancellation,
             SessionMemory memory,
             String team,
-            long maxDurationMillis) {
-        SnapshotPin pin = controlPlane.pinSnapshot();
+            long maxDurationMillis,
+            long writtenTableId) {
+        SnapshotPin pin = controlPlane.pinSnapshot(writtenTableId);
         SnapshotMemory.Reservation reservation;
         try {
             Catalog catalog = cancellation.awaitFuture(pin.getCatalog());
