@@ -28,6 +28,7 @@ record ManagerReplica(
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
     private static final long COMPACTION_BYTES =
             Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+    private static final long MAX_LOG_GROWTH_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
             throws IOException {
@@ -53,7 +54,13 @@ record ManagerReplica(
                 .asList();
         files.setMembers(members, members.indexOf(group.self()));
         ReplicaConfig config = new ReplicaConfig(
-                group.self(), founders, group.seeds(), MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, COMPACTION_BYTES);
+                group.self(),
+                founders,
+                group.seeds(),
+                MAX_MESSAGE_BYTES,
+                SNAPSHOT_INTERVAL,
+                COMPACTION_BYTES,
+                MAX_LOG_GROWTH_BYTES);
         ExecutorService executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("snapshot").daemon().factory());
         RaftReplica raft = new RaftReplica(config, state, files, executor, controller, new Random(), nowMillis);

@@ -9,6 +9,7 @@ import gangway.control.audit.Actor;
 import gangway.control.audit.AuditRecord;
 import gangway.control.audit.AuditSchema;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.StateSizes;
 import gangway.control.protocol.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +32,10 @@ public final class AuditOutbox {
     static final long MAX_SHARED_BYTES = 128 << 20;
 
     static final long GUARANTEED_TEAM_BYTES = 512 << 10;
+
+    /** The guarantee falls to this if the managers' heaps cannot hold it for all teams. */
+    private static final long MIN_TEAM_BYTES = 32 << 10;
+
     static final long PAGE_BYTES = 8 << 20;
 
     /** Administrators have a limit of their own, so that no team can exclude them from a repair. No team name has this character. */
@@ -46,6 +51,9 @@ public final class AuditOutbox {
     /** Omits what a team has above {@link #MAX_OVERFLOW_BYTES}, as after the end of a long queue, which {@link TicketMemory} bounds. */
     private long sharedBytes;
 
+    /** What the records' texts need beyond their estimates, which count one byte for any character. */
+    private long textOverheadBytes;
+
     private long firstPosition;
     private long availableBytes = Long.MAX_VALUE;
 
@@ -57,6 +65,15 @@ public final class AuditOutbox {
     void addRecord(AuditRecord auditRecord) {
         records.add(auditRecord);
         addBytes(auditRecord.getActor(), auditRecord.estimateBytes());
+        textOverheadBytes += measureTextOverhead(auditRecord);
+    }
+
+    private static long measureTextOverhead(AuditRecord auditRecord) {
+        if (!(auditRecord instanceof AuditRecord.StatementRecord statement)) {
+            return 0;
+        }
+        String sql = statement.details().sql();
+        return StateSizes.measureValue(sql) / StateSizes.COPY_COUNT - sql.length();
     }
 
     /** Counts {@code byteCount}, which may be negative, toward the limit of {@code actor}. */
@@ -70,8 +87,9 @@ public final class AuditOutbox {
         });
     }
 
+    /** Returns the size of one copy of the outbox in a manager's heap. */
     long getTotalBytes() {
-        return totalBytes;
+        return totalBytes + textOverheadBytes;
     }
 
     /** Lowers the limits while the managers' heaps have less than {@link #MAX_SHARED_BYTES} free. */
@@ -98,12 +116,13 @@ public final class AuditOutbox {
     }
 
     private long getLimit(Actor actor) {
+        long usableBytes = availableBytes - textOverheadBytes;
+        long guaranteedBytes =
+                Math.clamp(usableBytes / 2 / Math.max(1, bytesByTeam.size()), MIN_TEAM_BYTES, GUARANTEED_TEAM_BYTES);
         return actor.isPrivileged()
-                ? Math.clamp(availableBytes / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES)
+                ? Math.clamp(usableBytes / 2, GUARANTEED_TEAM_BYTES, MAX_TEAM_BYTES)
                 : Math.clamp(
-                        (Math.min(MAX_SHARED_BYTES, availableBytes) - sharedBytes) / 2,
-                        GUARANTEED_TEAM_BYTES,
-                        MAX_TEAM_BYTES);
+                        (Math.min(MAX_SHARED_BYTES, usableBytes) - sharedBytes) / 2, guaranteedBytes, MAX_TEAM_BYTES);
     }
 
     SqlError createFullError(Actor actor) {
@@ -148,6 +167,7 @@ public final class AuditOutbox {
         for (int index = 0; index < recordCount; index++) {
             AuditRecord removed = records.remove();
             addBytes(removed.getActor(), -removed.estimateBytes());
+            textOverheadBytes -= measureTextOverhead(removed);
             removedRecords.add(removed);
         }
         firstPosition += recordCount;

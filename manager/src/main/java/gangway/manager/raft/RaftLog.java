@@ -49,6 +49,9 @@ final class RaftLog implements RaftStore {
     private HardState hardState;
     private Snapshot snapshot;
     private long appendedBytes;
+    /** The value of {@link #appendedBytes} at the start of the running compaction. */
+    private long compactionStartBytes;
+
     private long durableIndex;
     private @Nullable CompletableFuture<Snapshot> pendingSnapshot;
     /** The background write of the log that follows {@link #pendingSnapshot}. */
@@ -156,10 +159,18 @@ final class RaftLog implements RaftStore {
                 : 0;
     }
 
+    /** Returns the bytes that were appended since the running compaction started, or 0 if none is running. */
+    long getGrowthDuringCompaction() {
+        return pendingSnapshot == null ? 0 : appendedBytes - compactionStartBytes;
+    }
+
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */
     CompletableFuture<byte[]> startCompaction(long index, Supplier<byte[]> state) {
         LogPosition position = new LogPosition(getEntry(index).term(), index);
         Membership membership = getMembership(index);
+        if (pendingSnapshot == null) {
+            compactionStartBytes = appendedBytes;
+        }
         pendingSnapshot = host.isStateRecoverable()
                 ? CompletableFuture.supplyAsync(
                         () -> storeRecoverableSnapshot(new Snapshot(position, state.get(), membership)),

@@ -203,9 +203,12 @@ public final class RaftReplica {
         return driver != null && driver.hasUnappliedEntries();
     }
 
-    /** Returns whether this member leads and has no uncommitted entry. */
+    /** Returns whether this member leads, has no uncommitted entry, and need not wait for a compaction to free its log. */
     public boolean isReadyToPropose() {
-        return changes != null && !changes.hasPendingChange() && canAppend();
+        return changes != null
+                && !changes.hasPendingChange()
+                && canAppend()
+                && log.getGrowthDuringCompaction() < config.maxLogGrowthBytes();
     }
 
     private boolean canAppend() {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param maxMessageBytes the payload size at which a message takes no further entries, and the size of a snapshot chunk
  * @param snapshotInterval a snapshot is taken at each multiple of this index
  * @param compactionBytes the log size above which a snapshot is taken early, unless the last snapshot is larger
+ * @param maxLogGrowthBytes the growth of the log during one compaction at which a leader suspends its proposals
  */
 public record ReplicaConfig(
         String self,
@@ -18,4 +19,5 @@ public record ReplicaConfig(
         List<String> seeds,
         int maxMessageBytes,
         int snapshotInterval,
-        long compactionBytes) {}
+        long compactionBytes,
+        long maxLogGrowthBytes) {}

@@ -50,6 +50,7 @@ final class BlockFile implements Closeable {
     private final FileChannel channel;
     private long endOffset;
     private long allocatedBytes;
+    private long unsyncedBytes;
 
     private BlockFile(Path temporaryFile) throws IOException {
         this.temporaryFile = temporaryFile;
@@ -81,8 +82,8 @@ final class BlockFile implements Closeable {
     }
 
     /** Appends a block durably. */
-    void appendBlock(byte[] payload) throws IOException {
-        writeBlock(List.of(ByteBuffer.wrap(payload)), /* syncsEachPart= */ false);
+    void appendBlock(List<ByteBuffer> payload) throws IOException {
+        writeBlock(payload, /* syncsEachPart= */ false);
     }
 
     private void writeBlock(List<ByteBuffer> payload, boolean syncsEachPart) throws IOException {
@@ -98,7 +99,12 @@ final class BlockFile implements Closeable {
             writeBytes(ByteBuffer.allocate(PREALLOCATION_BYTES), endOffset, syncsEachPart);
             allocatedBytes = endOffset + PREALLOCATION_BYTES;
         }
+        syncFile();
+    }
+
+    private void syncFile() throws IOException {
         channel.force(false);
+        unsyncedBytes = 0;
     }
 
     private static ByteBuffer createHeader(List<ByteBuffer> payload) {
@@ -116,12 +122,14 @@ final class BlockFile implements Closeable {
     private void writeBytes(ByteBuffer bytes, long fileOffset, boolean syncsEachPart) throws IOException {
         int writtenBytes = 0;
         while (writtenBytes < bytes.remaining()) {
-            if (syncsEachPart && writtenBytes > 0) {
-                channel.force(false);
+            if (syncsEachPart && unsyncedBytes >= PREALLOCATION_BYTES) {
+                syncFile();
             }
             int length = Math.min(PREALLOCATION_BYTES, bytes.remaining() - writtenBytes);
-            writtenBytes +=
+            int byteCount =
                     channel.write(bytes.slice(bytes.position() + writtenBytes, length), fileOffset + writtenBytes);
+            writtenBytes += byteCount;
+            unsyncedBytes += byteCount;
         }
     }
 

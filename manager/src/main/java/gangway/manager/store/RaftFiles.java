@@ -196,7 +196,8 @@ public final class RaftFiles implements RaftStorage, Closeable {
     @Override
     public void flush() throws IOException {
         if (!unflushedRecords.isEmpty()) {
-            requireNonNull(openLog).appendBlock(BLOCK_CODEC.encode(new Block(unflushedRecords)));
+            requireNonNull(openLog)
+                    .appendBlock(List.of(ByteBuffer.wrap(BLOCK_CODEC.encode(new Block(unflushedRecords)))));
             requireNonNull(openLength).writeLength(openLog.getLength());
             unflushedRecords.clear();
         }
@@ -249,11 +250,15 @@ public final class RaftFiles implements RaftStorage, Closeable {
         return target.resolveSibling(target.getFileName() + ".tmp");
     }
 
-    /** Does not copy the encoded state that {@code value} contains. */
-    private static void writeFile(Path target, Codec<?> codec, Record value) throws IOException {
+    /** Does not copy the encoded state or the large payloads that {@code value} contains. */
+    private static List<ByteBuffer> encodeParts(Codec<?> codec, Record value) {
         ByteWriter writer = new ByteWriter(0, /* sharesArrays= */ true);
         codec.write(writer, value);
-        try (BlockFile file = BlockFile.createFile(getTemporaryFile(target), writer.listParts())) {
+        return writer.listParts();
+    }
+
+    private static void writeFile(Path target, Codec<?> codec, Record value) throws IOException {
+        try (BlockFile file = BlockFile.createFile(getTemporaryFile(target), encodeParts(codec, value))) {
             file.replaceFile(target);
         }
     }
@@ -285,9 +290,12 @@ public final class RaftFiles implements RaftStorage, Closeable {
         try (LengthFile _ = openLength) {
             int mismatchIndex = Arrays.mismatch(next.entries().toArray(), entries.toArray());
             int storedCount = mismatchIndex < 0 ? entries.size() : mismatchIndex;
-            openLog.appendBlock(BLOCK_CODEC.encode(new Block(List.of(
-                    new StateChange(hardState),
-                    new Entries(base.index() + 1 + storedCount, entries.subList(storedCount, entries.size()))))));
+            openLog.appendBlock(encodeParts(
+                    BLOCK_CODEC,
+                    new Block(List.of(
+                            new StateChange(hardState),
+                            new Entries(
+                                    base.index() + 1 + storedCount, entries.subList(storedCount, entries.size()))))));
             openLog.replaceFile(logFile);
         } finally {
             closeInBackground(previousLog);
@@ -311,11 +319,9 @@ public final class RaftFiles implements RaftStorage, Closeable {
 
     private NextLog createLog(String fileName, LogPosition base, List<RaftEntry> entries) throws IOException {
         Header header = new Header(members, base, ThreadLocalRandom.current().nextLong(), self);
-        byte[] block = BLOCK_CODEC.encode(new Block(List.of(header, new Entries(base.index() + 1, entries))));
-        return new NextLog(
-                header,
-                entries,
-                BlockFile.createFile(logFile.resolveSibling(fileName), List.of(ByteBuffer.wrap(block))));
+        List<ByteBuffer> block =
+                encodeParts(BLOCK_CODEC, new Block(List.of(header, new Entries(base.index() + 1, entries))));
+        return new NextLog(header, entries, BlockFile.createFile(logFile.resolveSibling(fileName), block));
     }
 
     private static void discardLog(@Nullable NextLog log) throws IOException {

@@ -99,6 +99,22 @@ final class RaftReplicaTest {
         assertThat(committedCount).isGreaterThan(50);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void limitsTheGrowthOfTheLogDuringASlowSnapshot(int memberCount) {
+        startGroup(memberCount);
+        group.payloadBytes = 100_000;
+        group.areBackgroundTasksPaused = true;
+        int electionCount = group.getElectionCount();
+
+        long committedBytes = (long) group.runFor(10_000) * group.payloadBytes;
+
+        assertThat(committedBytes).isBetween(1L, 2L * SimulatedGroup.MAX_LOG_GROWTH_BYTES);
+        assertThat(group.getElectionCount()).isEqualTo(electionCount);
+        group.areBackgroundTasksPaused = false;
+        group.assertCatchUpAndProgress();
+    }
+
     @Test
     void restartedGroupReplaysItsLogInPortions() {
         startGroup(3);

@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
  * throws if a term has two leaders or two members apply different values at one index.
  */
 final class SimulatedGroup {
+    static final int MAX_LOG_GROWTH_BYTES = 1 << 20;
     static final int STEP_MILLIS = 10;
 
     private static final int MAX_MESSAGE_BYTES = 24;
@@ -129,7 +130,13 @@ final class SimulatedGroup {
             isRemoved = false;
 
             ReplicaConfig config = new ReplicaConfig(
-                    address, seeds, seeds, MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, random.nextInt(30_000));
+                    address,
+                    seeds,
+                    seeds,
+                    MAX_MESSAGE_BYTES,
+                    SNAPSHOT_INTERVAL,
+                    random.nextInt(30_000),
+                    MAX_LOG_GROWTH_BYTES);
             replica = new RaftReplica(config, state, disk, disk, this, random, nowMillis);
         }
 
@@ -245,6 +252,9 @@ final class SimulatedGroup {
     Predicate<PeerMessage> isLost = _ -> false;
     int payloadBytes = Integer.BYTES;
 
+    /** Whether background tasks, such as the write of a snapshot, make no progress. */
+    boolean areBackgroundTasksPaused;
+
     /** Whether leaders have nothing to propose. */
     boolean isIdle;
 
@@ -323,7 +333,7 @@ final class SimulatedGroup {
     }
 
     private void stepMember(Member member) {
-        if (random.nextInt(10) == 0) {
+        if (random.nextInt(10) == 0 && !areBackgroundTasksPaused) {
             member.disk.runBackgroundTasks();
         }
         if (prefersFollowers) {

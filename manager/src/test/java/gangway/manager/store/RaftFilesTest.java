@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.sun.management.ThreadMXBean;
 import gangway.control.protocol.LogEntry;
 import gangway.manager.raft.DiskStatus;
 import gangway.manager.raft.HardState;
@@ -12,6 +13,7 @@ import gangway.manager.raft.RaftEntry;
 import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +65,24 @@ final class RaftFilesTest {
         assertThat(readState().entries())
                 .extracting(RaftEntry::payload)
                 .containsExactly(createPayload(1), createPayload(7));
+    }
+
+    @Test
+    void replacesTheLogWithoutCopyingItsPayloads() throws IOException {
+        List<RaftEntry> entries = Stream.generate(() -> new RaftEntry(1, Arrays.copyOf(createPayload(1), 256 << 10)))
+                .limit(64)
+                .toList();
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        files.prepareLog(LogPosition.START, entries.subList(0, 32));
+        files.replaceLog(HARD_STATE, LogPosition.START, entries);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(8 << 20);
+        assertThat(readState().entries())
+                .hasSameSizeAs(entries)
+                .allMatch(entry ->
+                        Arrays.equals(entry.payload(), entries.getFirst().payload()));
     }
 
     @Test
