@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.Values;
@@ -199,7 +200,9 @@ class DistributedAnswerTest {
                     Supplier<String> description = () -> sql + "\n" + setup + "\n"
                             + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of()));
                     DistributedPlan sizedPlan = index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1);
-                    assertThat(formatRows(assertDoesNotThrow(() -> cluster.executePlan(sizedPlan), sql)))
+                    var rows = assertDoesNotThrow(() -> cluster.executePlan(sizedPlan), sql);
+                    assertThat(formatRows(
+                                    sql.equals(querySql) ? rows : Lists.transform(rows, row -> row.subList(0, 3))))
                             .as(description)
                             .isEqualTo(expectedRows);
                 }
@@ -314,7 +317,7 @@ class DistributedAnswerTest {
     }
 
     private static List<String> formatRows(List<List<@Nullable Object>> rows) {
-        return rows.stream().map(row -> formatRow(row.subList(0, 3))).sorted().toList();
+        return rows.stream().map(DistributedAnswerTest::formatRow).sorted().toList();
     }
 
     private static String formatRow(List<@Nullable Object> row) {

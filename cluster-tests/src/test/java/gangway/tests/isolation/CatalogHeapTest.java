@@ -55,6 +55,10 @@ final class CatalogHeapTest {
                     })
                     .returns("54000", SQLException::getSQLState)
                     .withMessageContaining("team \"modeler\" would hold");
+            assertThat(Integer.parseInt(
+                            cluster.queryRows("SELECT count(*) FROM pg_tables WHERE tablename LIKE 'model%'")
+                                    .getFirst()))
+                    .isBetween(9, 13);
 
             cluster.executeSql("CREATE TABLE orders AS SELECT 1 AS id");
             statement.execute("DROP TABLE model_0, model_1, model_2 PURGE");
