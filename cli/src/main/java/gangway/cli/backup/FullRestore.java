@@ -32,6 +32,7 @@ final class FullRestore {
     private final Set<QualifiedName> damagedNames = new LinkedHashSet<>();
     private final Set<QualifiedName> oversizedNames = new LinkedHashSet<>();
     private final Set<QualifiedName> refusedNames = new LinkedHashSet<>();
+    private final StagedCopies stagedCopies;
 
     FullRestore(
             BackupClient client,
@@ -44,6 +45,7 @@ final class FullRestore {
         this.repository = repository;
         this.manifest = manifest;
         this.objects = objects;
+        stagedCopies = new StagedCopies(client);
     }
 
     /** Throws after the commit if it has omitted something. */
@@ -89,8 +91,9 @@ final class FullRestore {
             damagedNames.add(name);
             return;
         }
+        QualifiedName stagedName;
         try {
-            var _ = RestoreCommand.stageRows(client, repository.store(), table, shards);
+            stagedName = RestoreCommand.stageRows(client, repository.store(), table, shards);
         } catch (SQLException exception) {
             if (BackupClient.hasState(exception, SqlState.DATA_CORRUPTED)) {
                 damagedNames.add(name);
@@ -107,7 +110,11 @@ final class FullRestore {
             client.executeSql("ROLLBACK AND CHAIN");
             return;
         }
-        client.executeSql("COMMIT AND CHAIN");
+        if (!table.isSnapshotCopy()) {
+            client.executeSql("COMMIT AND CHAIN");
+        } else if (!stagedCopies.commitCopy(table, stagedName)) {
+            stageTable(table);
+        }
     }
 
     /** Any team can multiply its definitions by snapshots, so their copies get further transactions if one cannot hold all. */
@@ -119,19 +126,39 @@ final class FullRestore {
             if (copies.tables().isEmpty() || !BackupClient.hasState(exception, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
                 throw exception;
             }
-            client.connection().rollback();
-            publishObjects(manifest.withoutSnapshotCopies());
+            client.executeSql("ROLLBACK AND CHAIN");
+            publishWithinLimit(manifest.withoutSnapshotCopies());
             System.out.println("Restored all but the tables of snapshots, which follow in further transactions");
             for (int objectCount = 0; objectCount < copies.countObjects(); ) {
                 BackupManifest part = copies.selectPart(objectCount);
-                publishObjects(part);
+                publishWithinLimit(part);
                 objectCount += part.countObjects();
             }
         }
     }
 
+    /** Takes metadata from the unpublished copies until the target accepts {@code part}. */
+    private void publishWithinLimit(BackupManifest part) throws IOException, SQLException {
+        while (true) {
+            try {
+                publishObjects(part);
+                return;
+            } catch (SQLException exception) {
+                if (stagedCopies.isEmpty() || !BackupClient.hasState(exception, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
+                    throw exception;
+                }
+                client.executeSql("ROLLBACK AND CHAIN");
+                stagedCopies.reduceMetadata();
+            }
+        }
+    }
+
     /** A table without its rows is created and dropped, which also drops the views that read it. */
-    private void publishObjects(BackupManifest part) throws IOException, SQLException {
+    private void publishObjects(BackupManifest objectsWithOmittedCopies) throws IOException, SQLException {
+        BackupManifest part = objectsWithOmittedCopies.withTables(objectsWithOmittedCopies.tables().stream()
+                .filter(table ->
+                        !stagedCopies.omittedNames.contains(table.definition().name()))
+                .toList());
         DefinitionImport result = DefinitionImport.importManifest(client, part);
         Set<QualifiedName> viewNames = new HashSet<>();
         part.views().forEach(view -> viewNames.add(view.definition().name()));
@@ -151,6 +178,8 @@ final class FullRestore {
             }
         }
         committer.commitTransaction(client.connection());
+        part.tables()
+                .forEach(table -> stagedCopies.markPublished(table.definition().name()));
         result.notes.forEach(System.out::println);
         refusedNames.addAll(Sets.difference(result.refusedNames, damagedNames));
     }
@@ -169,6 +198,11 @@ final class FullRestore {
         List<String> exceptions = new ArrayList<>();
         if (!omissions.isEmpty()) {
             exceptions.add(String.join(", ", omissions) + " and the views that read them");
+        }
+        if (!stagedCopies.omittedNames.isEmpty()) {
+            exceptions.add(
+                    "the tables of snapshots %s, which exceed the target's metadata limit, and which --table can add later"
+                            .formatted(stagedCopies.omittedNames));
         }
         if (!omittedHistoryNames.isEmpty()) {
             exceptions.add("the history in %s, which --table can add later".formatted(omittedHistoryNames));

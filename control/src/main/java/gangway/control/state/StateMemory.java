@@ -4,11 +4,14 @@ import static gangway.control.catalog.StateSizes.COPY_COUNT;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogUsage;
 import gangway.control.catalog.HistoryExpiry;
 import gangway.control.catalog.StateSizes;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.StateLimits;
+import gangway.plan.catalog.QualifiedName;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -92,9 +95,10 @@ public final class StateMemory {
         if (commit.request() != null) {
             addedBytesByTeam.merge(commit.request().team(), requestBytes, Long::sum);
         }
+        boolean limitsTeams = !isRestoreOfPresentTables(change);
         addedBytesByTeam.forEach((team, addedBytes) -> {
             long teamBytes = getTeamBytes(team) + addedBytes;
-            if (addedBytes > 0 && teamBytes > TEAM_FACTOR * freeBytes) {
+            if (limitsTeams && addedBytes > 0 && teamBytes > TEAM_FACTOR * freeBytes) {
                 throw createRefusal(
                         "team \"%s\" would hold %s bytes of the cluster's metadata, but a team may hold only %s times the %s bytes that would be free"
                                 .formatted(team, teamBytes, TEAM_FACTOR, Math.max(0, freeBytes)));
@@ -103,6 +107,20 @@ public final class StateMemory {
         if (freeBytes < 0) {
             throw createRefusal("the cluster's metadata would exceed its limit by %s bytes".formatted(-freeBytes));
         }
+    }
+
+    /**
+     * Returns whether the commit stages or publishes tables of a backup, and no copies of snapshots. The shares of their teams depend on
+     * the order in which the source grew, so only the total is limited. A temporary schema owns such a staged table. The staged copies
+     * have another owner, which is limited like a team.
+     */
+    private boolean isRestoreOfPresentTables(CatalogUsage.Change change) {
+        Catalog catalog = catalogs.getCatalog();
+        List<String> stagingOwners = change.getBytesByTeam().keySet().stream()
+                .filter(owner -> owner.startsWith(QualifiedName.TEMPORARY_SCHEMA)
+                        && !catalog.teams().containsKey(owner))
+                .toList();
+        return !stagingOwners.isEmpty() && stagingOwners.stream().allMatch(catalog::hasSchema);
     }
 
     /** Returns what the history must give up. {@code ownLimits} are the leader's, and apply until the upgrade is finalized. */

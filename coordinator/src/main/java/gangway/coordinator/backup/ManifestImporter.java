@@ -80,15 +80,24 @@ final class ManifestImporter {
         return notes;
     }
 
-    /** Creates the temporary table that receives the rows of {@code table}, and returns its name. */
+    /**
+     * Creates the temporary table that receives the rows of {@code table}, and returns its name. The copy of a snapshot that is already
+     * staged loses its statistics instead.
+     */
     String stageTable(BackupTable table) {
         if (!transaction.getCatalog().hasSchema(temporarySchema)) {
             transaction.addChange(new CatalogChange.CreateSchema(
                     temporarySchema, access.identity().team()));
         }
         QualifiedName name = getStagedName(table);
+        if (table.isSnapshotCopy() && transaction.getCatalog().findRelation(name) instanceof TableDefinition staged) {
+            transaction.addChange(new CatalogChange.SetStatistics(staged.id(), 0, Map.of()));
+            return name.name();
+        }
         // The owner is no team, so that no storage_limit applies. StartMessages recognizes a restore by it.
-        importTable(table.definition(), name, new ObjectAttributes(temporarySchema, Map.of(), Map.of()));
+        // StateMemory limits only the owner of the copies like a team.
+        String owner = table.isSnapshotCopy() ? temporarySchema + "_copies" : temporarySchema;
+        importTable(table.definition(), name, new ObjectAttributes(owner, Map.of(), Map.of()));
         return name.name();
     }
 

@@ -264,11 +264,11 @@ final class StartMessages {
                 stage.id() == 0 ? externalUnitsByWorker.getOrDefault(task.worker(), List.of()) : List.of());
     }
 
-    /** A restore makes the temporary schema the owner of its tables. Any other table belongs to a team. */
+    /** The owner of a staged table starts with the name of its temporary schema. Any other table belongs to a team. */
     private static boolean isStagedForRestore(Table table) {
         String schema = table.definition().name().schema();
         return schema.startsWith(QualifiedName.TEMPORARY_SCHEMA)
-                && table.attributes().owner().equals(schema);
+                && table.attributes().owner().startsWith(schema);
     }
 
     /**
