@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens a snapshot of each catalog version, on a coordinator with a heap of 256 MiB. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -131,7 +132,49 @@ final class SnapshotMemoryTest {
                             executeSql(reader, "SELECT count(*) FROM settings");
                         }
                     })
+                    .withMessageContaining("snapshots of team \"reports\" retain")
+                    .returns("53200", SQLException::getSQLState);
+        } finally {
+            closeReaders();
+        }
+    }
+
+    /** The only snapshot of sales retains slightly more history than the two of reports. */
+    @Test
+    void endsSnapshotsOfATeamWithSeveralVersionsFirst() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
+            openSnapshot(cluster, "reports");
+            mergeIntoNewTables(cluster, "first", 8);
+            openSnapshot(cluster, "sales");
+            mergeIntoNewTables(cluster, "second", 7);
+            openSnapshot(cluster, "reports");
+            mergeIntoNewTables(cluster, "third", 12);
+
+            assertThatNoException().isThrownBy(() -> executeSql(readers.get(1), "SELECT count(*) FROM settings"));
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> executeSql(readers.getLast(), "SELECT count(*) FROM settings"))
                     .withMessageContaining("snapshots of team \"reports\" retain");
+        } finally {
+            closeReaders();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "NF1: a snapshot retains the MERGE keys of other teams", withExceptions = AssertionError.class)
+    void keepsTheOnlySnapshotOfEachTeamBesideMerges() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
+            for (int index = 0; index < 5; index++) {
+                String team = "team_" + index;
+                cluster.executeSql("CREATE TEAM " + team, "GRANT SELECT ON settings TO " + team);
+                openSnapshot(cluster, team);
+                mergeIntoNewTables(cluster, "target_" + index, 7);
+            }
+
+            for (Connection reader : readers) {
+                assertThatNoException().isThrownBy(() -> executeSql(reader, "SELECT count(*) FROM settings"));
+            }
         } finally {
             closeReaders();
         }

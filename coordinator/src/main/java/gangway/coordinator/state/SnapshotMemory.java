@@ -117,10 +117,7 @@ public final class SnapshotMemory {
     /** A single version is never revoked, because the limit of the metadata bounds it. */
     private void revokeExcessVersions(Catalog latest) {
         while (allVersions.getVersionCount() > 1 && sumBytes(allVersions.measureUsages(latest)) > revocationBytes) {
-            List<Usage> largestTeam = versionsByTeam.values().stream()
-                    .map(versions -> versions.measureUsages(latest))
-                    .max(Comparator.comparingLong(SnapshotMemory::sumBytes))
-                    .orElseThrow();
+            List<Usage> largestTeam = selectRevokedTeam(latest);
             if (largestTeam.isEmpty()) {
                 return;
             }
@@ -136,6 +133,22 @@ public final class SnapshotMemory {
                         .withHint(HINT));
             }
         }
+    }
+
+    /**
+     * Returns the usages of the team that retains most, or an empty list. Of the teams above their share of the capacity, those with several
+     * versions come first, because other teams' commits alone determine what a single version costs.
+     */
+    private List<Usage> selectRevokedTeam(Catalog latest) {
+        List<List<Usage>> teams = versionsByTeam.values().stream()
+                .map(versions -> versions.measureUsages(latest))
+                .filter(usages -> !usages.isEmpty())
+                .toList();
+        return teams.stream()
+                .max(Comparator.comparing(
+                                (List<Usage> usages) -> usages.size() > 1 && sumBytes(usages) > capacityBytes / teams.size())
+                        .thenComparingLong(SnapshotMemory::sumBytes))
+                .orElse(List.of());
     }
 
     private static long sumBytes(List<Usage> usages) {
