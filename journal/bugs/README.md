@@ -2,6 +2,137 @@
 
 One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists the open ones.
 
+## Verdicts of release 0.7.0
+
+Each line has the verdict, and then the cost of the fix, what was tried, or the evidence.
+
+- [MF1, NU1: the upgrade of a busy cluster split or ended its managers](MF1-upgrade-splits-the-managers.md): fixed, also for clusters that 0.6.0 has split; finalizing resets the ages of queued heads once
+- [LK34: a team's limit of query history followed the free disk space](LK34-history-limit-follows-free-space.md): fixed; the limit is an eighth of a disk instead of a third
+- [MW1, MQ1: plans lost the shard count of a spread table](MW1-plans-lose-the-shard-count.md): fixed; none
+- [MX3: hashed object identifiers collided](MX3-hashed-identifiers-collide.md): fixed; a colliding identifier can change when its partner is dropped
+- [MY1, MY2, MY3, MY5: incomplete responses of an object store](MY1-incomplete-responses-of-a-store.md): fixed; an upload needs 256 KiB a second
+- [ML8, MY7, MF8, ML6, NL1, NA1, NA2, NA3: the loader stored other values than the file had](ML8-loader-changes-values-silently.md): fixed; a file in which only some rows have extra delimiters is refused
+- [MN1, MN2, MN3 (LK12), MN5: waits for dead workers, and deaths of returned ones](MN1-waits-for-dead-workers.md): fixed; not yet run above 50 workers
+- [MH6: a cut-off coordinator's TRUNCATE committed after its lease](MH6-late-commands.md): fixed; a schema change under way at an expiry gets 40001
+- [MH9: a late GRANT undid a REVOKE](MH6-late-commands.md): fixed; as MH6
+- [MF6: a VACUUM that got 57014 erased newer history](MH6-late-commands.md): fixed; it gets 08007 while its commit is unanswered
+- [MH7 (the late half): a setval took effect after its lease](MH6-late-commands.md): fixed; none
+- [MA12: a commit succeeded after VALID UNTIL](MA12-commit-after-valid-until.md): fixed; none
+- [ML5: a buffered upsert overwrote a later commit](ML5-buffered-upsert-overwrites-later-commit.md): fixed; see the [costs](../cost-of-fixes-0.7.0.md), and ND1 to ND3
+- [MH1: a slow HTTP refresh overwrote a later one](MH8-change-hits-a-successor.md): fixed; none
+- [MH8, MF9: an open DROP SNAPSHOT or DROP LOCATION dropped a successor](MH8-change-hits-a-successor.md): fixed; none
+- [MF2: two restores doubled the rows](MH8-change-hits-a-successor.md): fixed; none
+- [MF3: an open PURGE erased an undropped table](MH8-change-hits-a-successor.md): fixed; none
+- [MF4: an open rename undid a function's new header](MH8-change-hits-a-successor.md): fixed; none
+- [Seen once: an open CREATE SNAPSHOT FOR SCHEMA took a successor](MH8-change-hits-a-successor.md): reproduced and fixed; none
+- [Seen once: UNDROP undid the dropping transaction's writes](UNDROP-loses-writes-of-the-dropping-transaction.md): reproduced and fixed; those files stay for the retention period
+- [Only read: a returning coordinator's RecordSignOn or EndTicket](MH6-late-commands.md): fixed; as MH6
+- [LK31, LK49: a confirmed ALTER TICKET had no effect](LK31-alter-ticket-without-effect.md): fixed, with tests that drop and ignore the command; the original run was not reproduced, and its suspected cause was impossible in 0.6.0
+- [LK3: an answered read is failed in the query history](LK3-answered-read-is-failed-in-history.md): fixed for a crash or a pause; with the history on, each ticketed read waits for one more log entry. Open if the coordinator is cut off when it answers and then crashes (conflicts with M3; `@ExpectedToFail("LK3")`)
+- [New: an open function rename committed after a new view called it](MH8-change-hits-a-successor.md): fixed; none
+- [NC3: a conflicting autocommit batch with RETURNING is not repeated](NC3-returning-batch-is-not-repeated.md): open; no repeat is possible once a Flush has delivered the rows; the manual now says so, and the test is expected to fail
+- [ND2: awaited upserts took a ticket for each foreign commit](ND2-upserts-flush-at-each-foreign-commit.md): fixed; up to three more tickets for a transaction beside updates or deletions
+- [ND3: a swap did not wait for buffered upserts](ND2-upserts-flush-at-each-foreign-commit.md): fixed from cluster version 2; layout changes wait for such transactions
+- [ND1: a buffered upsert conflicted with an earlier commit](ND2-upserts-flush-at-each-foreign-commit.md): open in part; the reported case is fixed by a barrier after a delay, and two narrower false conflicts remain
+- [MH2, ML3: the repeat of a request id called setval again](MH2-repeat-calls-setval-again.md): fixed; two lookups and one stored id for each setval under an id
+- [MH7, MH4: a failed setval applied later; sequence functions missed a REVOKE](MH7-failed-setval-applies-later.md): fixed (08007 once the commit is sent); one more round trip for a query with a sequence function
+- [MH3: a restart gave a value that an unfinished insert had](MH3-restart-beside-insert.md): fixed, also for ALTER … RESTART; such an insert gets 40001
+- [MU4: a nextval default was not bound](MU4-nextval-default-is-not-bound.md): fixed, also for defaults of 0.6.0; dropping a table with a sequence scans all defaults
+- [ML4, ML1, MR6, NL2: currval and lastval of another row](ML4-currval-of-another-row.md): fixed; right in batches, COPY and VALUES, 55000 in a repeat, 0A000 in INSERT … SELECT and a multi-row RETURNING
+- [NL4: one commit for each serial value of a multi-row INSERT](NL4-sequence-commit-per-row.md): fixed; none
+- [Seen once: uncommittedValues grew with rollbacks](sequence-state-outlives-rollbacks.md): fixed, without a test; none
+- [Seen once: the timeout of a day for sequence values](sequence-state-outlives-rollbacks.md): not a bug; by reading, the loss of the connection or the end of the query ends the wait
+- [ML2: RETURNING out of order](ML2-returning-out-of-order.md): fixed; such a statement has two tickets
+- [WL4: HTTP ignored a user's defaults](WL4-http-and-user-defaults.md): fixed; incompatible for users with defaults
+- [Seen once: a repeat doubled a JDBC autocommit batch](jdbc-batch-repeat-doubles-rows.md): fixed by a refusal (0A000 from 255 statements on); not with preferQueryMode=simple
+- [MX4, MX6: request ids stopped a feed, and ended the managers](MX4-request-ids-are-too-large.md): fixed after finalization; 47.6 B of heap per id (246 MB for 5.2 million), 229 B for 4,000 changes with deletions; StateMemory bounds the sum
+- [MF5: load and restore lost the outcome of their commit](MF5-load-loses-its-commit.md): fixed; one request id for each load
+- [MR9: setval(…, max(id)) and four smaller differences](MR9-sequence-differences.md): fixed on a connection; none
+- [NB1: the upgrade moved a default to another schema's sequence](NB1-upgrade-moves-a-default.md): fixed; 55000 where the name stays ambiguous
+- [NB5: a dump with a shared sequence did not load](NB5-dump-with-a-shared-sequence.md): fixed; a read of pg_depend scans all defaults
+- [NB2: a stored reference came to mean another table's sequence](NB2-sequence-references-follow-the-name.md): fixed, also for RESTORE TABLE; case a needs cluster version 2; views and functions now block the drop
+- [NB3: the retry of a rolled-back transaction skipped its setval](NB3-retry-skips-setval.md): fixed in the same session; otherwise 55000 instead of other ids
+- [NB4: smaller differences](NB4-small-sequence-differences.md): both regressions and four older items fixed; open: a renamed function's qualified parameter (expected failure); the two "seen once" items were not examined
+- [MU2, MU7, MU3, MD4, MD5: a snapshot showed NULL, a default, a rounded value or another table](MU2-snapshot-shows-present-columns.md): fixed; `SELECT *` of a past time has that time's columns; renames from before cluster version 2 are unknown
+- [MA13, MA5: the query history ignored snapshots, and omitted their reads](MA13-snapshot-of-query-history.md): fixed; a view of a system table gives 42809 with `FOR SNAPSHOT`
+- [MD8: one team's snapshot made every backup fail](MD8-snapshot-of-a-table-that-its-transaction-drops.md): fixed; such a drop gets 55006
+- [MO1, MO2, MO3, MO6 (restore half): one object stopped a restore](MO1-one-object-stops-a-restore.md): fixed; MO1 needs cluster version 2
+- [MO4, NO4, NO5 and the restore items of "Seen once": omitted grants and keys, paused or read-only administrator](MO4-restore-omits-grants-and-keys.md): fixed; old backups lack the privileges on the history's views
+- [MO5: two concurrent backups both succeeded](MO5-concurrent-backups-both-succeed.md): fixed; none
+- [NE1: a later column name of a past table meant the outer query's column](NE1-later-column-name-binds-to-outer-query.md): fixed; such an unqualified reference, or natural join, gets 42702
+- [NE2: a view of 0.6.0 read another table in a snapshot](NE2-old-view-reads-other-table.md): fixed; no cost
+- [NE3: a prepared past read had the present columns](NE3-prepared-past-read-has-present-columns.md): the regression (`SELECT *`) is fixed; open for a name that only the past table has, as in 0.6.0
+- [NE5: a function's asterisk has the present column order](NE5-function-asterisk-has-present-order.md): open; the past order was rejected on paper, because it breaks later functions
+- [NE6: RESTORE TABLE rounded a float](NE6-restore-rounds-a-float.md): fixed; no cost
+- [NE4: a successful backup restores nothing into an empty cluster with the same heaps](NE4-restore-exceeds-metadata-limit.md): both cases fixed; copies of snapshots lose their statistics if they do not fit. Open: copies whose definitions alone exceed the limit are omitted and named
+- [NO1: CREATE TABLE discarded the dead replicas of a snapshot](NO1-replica-removal-ignores-history.md): fixed; the new table's writes wait for the repair if the dead replicas are the only second host or rack
+- [MH5: DROP NODE ignored files that only history holds, also during an outage](NO1-replica-removal-ignores-history.md): fixed; dropping the last, lost holders of history needs VACUUM, PURGE or their start with empty directories
+- [MO7: history expired after a forced recovery](NO1-replica-removal-ignores-history.md): fixed; history that is really lost delays drains until its retention ends
+- [NO2: gangway.shards and the shard metrics, including the rack metric, omitted history](NO1-replica-removal-ignores-history.md): fixed; no cost
+- [A snapshot's file that all replicas have lost blocks a drain](NO1-replica-removal-ignores-history.md): not a bug; it is the documented rule for current files, and a test shows that DROP NODE works
+- [NO3: an emptied worker showed in_sync](NO3-emptied-worker-shows-in-sync.md): fixed; one more manager read per query of gangway.shards
+- [LK1: one nearly full disk ended all history](LK1-full-disk-ends-all-history.md): fixed for disks; a disk can stay below its reserve. A shortage of segments now costs only that worker's history, but can cost all of it
+- [LK2: clock steps](LK2-clock-steps-expire-history.md): early expiry is fixed; history stays longer by the managers' downtime. Open: 72000 after a backward step. No fix is possible for times that passed twice; those after a corrected forward step need timestamps separate from wall time, which was not built
+- [MA8, MD1, MA4, MD6, MR5, MA6: a refresh borrowed the refresher's session](MA8-refresh-borrows-the-session.md): fixed; views and defaults can no longer call `set_config`, `setval` or the signal functions
+- [MD2, MR1, MD3, MR3, MD7, MR7, MR2, MR4, MR8: functions skipped the binding of stored SQL](MD2-functions-skip-the-binding.md): fixed; dependencies need cluster version 2, and an ambiguous function of 0.6.0 gets 55000; one case of MD2 for functions of 0.6.0 stays open, with an expected failure (see Known issues)
+- [MR10, MO6 (first half): a check was accepted although no write could evaluate it](MR10-check-that-workers-cannot-evaluate.md): fixed; it is refused with 0A000. The file also covers the opt-in `readsStatementState`
+- [MA3: a function with a large literal ended a coordinator](MA3-function-literal-ends-coordinator.md): fixed; one statement expands at most 64 Mi characters of stored SQL
+- [MU1, MU6: indexes of materialized views](MU1-dbt-never-refreshes-indexed-view.md): fixed; MU1 needs cluster version 2
+- [MA9: a denied result became readable when the new owner dropped the table](MA9-denied-result-returns-after-drop.md): fixed; a coordinator that started after the drop of a team's own view or purged table refuses that result
+- [MA7: an older transaction still read an erased value](MA7-older-transaction-defeats-erasure.md): fixed; `ERASE TICKETS` fails with 55000 beside an older `REPEATABLE READ` transaction or backup; `VACUUM` and `PURGE` name them in a warning
+- [MW3: VACUUM without names kept the hot key of an emptied table](MW3-vacuum-skips-emptied-table.md): fixed; none
+- [MW2: VACUUM forced a layout change on another team's table](MW2-vacuum-changes-other-teams-table.md): fixed; such a `VACUUM` waits for open writes, and the other table keeps a hash of the key
+- [MN6: a returning coordinator's report erased, or restored, a text of the history](MN6-late-report-and-erasure.md): fixed; one query for each page with a replacement
+- [LK20: an older token brought back removed groups](LK20-older-token-restores-groups.md): fixed after finalization; one commit for each new token. That a connection outlasts its token, and that a login recreates a dropped user, is documented, and `NOLOGIN` ends access (SO3)
+- [LK21: any LDAP entry of the same cn got a role](LK21-ldap-group-identified-by-cn.md): fixed; deeper groups need their distinguished name. Both providers still share names, and HTTP remembers a password for a minute (SO5)
+- [MY4: one user in 501 groups blocked all LDAP logins](LK21-ldap-group-identified-by-cn.md): fixed; such a user costs one search for each mapped group
+- [MY6, and azp, application/at+jwt and a null exp](MY6-long-token-and-token-claims.md): fixed; none. An `azp` that is not in `aud` stays accepted, because ordinary access tokens have one
+- [LK25: the history recorded different statements under the text of the first](LK25-history-merges-different-statements.md): fixed; from the 33rd row, constants become `?`. Parameters, `COPY` rows and text beyond the limit stay unrecorded (QH2, QH5)
+- [MB2, MB1: no log-out, and a sign-in dialog that closed](MB2-console-has-no-log-out.md): fixed; a reload or a new tab needs a new sign-in
+- [LK26: an erasure did not name the workers that kept a value](LK26-erasure-ignores-workers.md): fixed for quarantine directories (55000) and nodes that are down (a warning); removed nodes, backups, logs, free blocks and a lost coordinator's missed changes stay listed remains (ER1)
+- [CE2: an added column's dropped default stays in the catalog](CE2-erased-default-in-backup.md): open; no fix tried, since the catalog does not know which segments lack the column; has an expected-to-fail test. The hash of a hot key is documented. The power-loss part (KS15) was not examined
+- [LK27: a snapshot stops VACUUM after a mere layout change](LK27-snapshot-stops-vacuum-after-layout-change.md): open; no fix tried; has an expected-to-fail test
+- LK22: not a bug; RL5 and users-and-grants.md state that running statements and open cursors keep a privilege (by reading, as are the next four verdicts)
+- LK23: not a bug; X10 promises that no error quotes a removed row, and sql.md states that estimates and run times depend on such rows
+- GU4: not a bug; QH8 promises a team its own rows, and query-history.md says that literals are recorded
+- LK24: not a bug; QH8 protects rows from teams only, and QH12 and ER5 rely on an administrator's changes
+- LK28, LK29, KS12, KC34, LK30: not a bug; no promise covers them, and each is a documented part of the trust model
+- TC8: not a bug of this release; it concerns only teams that 0.4.0 had recreated, until their tickets leave the history
+- [MX1, MA10: reloads with snapshots ended all managers](MX1-state-fills-the-managers-heap.md): fixed; commits and tickets are measured, and in a large state past reads are planned with the latest statistics
+- [MA1, MA2, MF7, MX2, MX7: functions, views, shard counts and dropped tables ended all managers](MX1-state-fills-the-managers-heap.md): fixed; as MX1
+- [MX6: the request ids of many teams ended the managers](MX1-state-fills-the-managers-heap.md): fixed; as MX1
+- [FG2: an administrator's definitions ended the managers](FG2-catalog-fills-a-managers-heap.md): fixed; the largest commit shrinks as the state grows
+- [Seen once: a snapshot above 2 GiB cannot be stored](MX1-state-fills-the-managers-heap.md): fixed by a limit (not reproduced); heaps above 6 GiB raise the limit no further
+- [NE7: statements without tickets ended a manager whose metadata was near its limit](NE7-unstored-query-history-ends-manager.md): fixed; during a flood, commands wait for the rest of each compaction, and near the limit a team gets 53000 with less unstored history
+- [MX5: retained HTTP results ended a coordinator](MX5-retained-results-fill-the-heap.md): fixed; a GiB of heap retains about 20,000 results of ten columns, or 120 of 1,600 (computed, not measured)
+- [MA11: a large CHECK exhausted a worker's heap, as did RETURNING, ON CONFLICT and join conditions](MA11-check-exhausts-a-workers-heap.md): fixed; such a statement gets 53200 beyond the query memory, like a filter
+- [DH1: cursors and idle transactions retained catalog versions](DH1-open-transactions-retain-history.md): fixed; in a nearly full heap a transaction applies its changes again
+- [EH1: a team's first four snapshots were not counted](EH1-first-versions-are-not-counted.md): fixed; above 3/8 of the heap, sessions of the team that retains most are terminated
+- [FF6: 53000 after a large restore](FF6-restored-tables-count-as-one-team.md): fixed (unit test only); no cost
+- [LK35: 53200 only on a busy cluster](consolidated-concatenations.md): fixed (planner test only); plans with over about 170 expression nodes in a stage are not consolidated
+- [CB2: later teams get less than their share of segments](CB2-segments-of-one-team-block-others.md): open; no new attempt. Equal shares without revocation sum to a harmonic series, which no heap bounds
+- [KC16: snapshots keep old copies on the disks](KC16-replaced-files-fill-disks.md): open; now reproduced, with an expected-to-fail test. No fix was built
+- [BS2: uncounted buffers of drivers](BS2-drivers-fill-a-small-heap.md): open; not attempted, and no test, because no failure is known
+- [KC20: slow growth of a coordinator's heap](KC20-coordinator-heap-growth.md): open; no soak was run, and no test, because no leak is known
+- [NC1: a lowered `max_run_time` did not reach running queries](NC1-changed-max-run-time.md): fixed; from cluster version 2
+- [NC2: `DROP NODE` by name removed a lost manager's replacement](NC2-drop-node-by-unknown-name.md): partly open; the wrong removal is fixed by a refusal, and the lost manager must be dropped by address, because names are not replicated
+- [MN4: reads of system tables ignored a cancellation without the managers](MN4-system-tables-ignore-cancel.md): fixed; no cost
+- [MW4: a layout change failed the batches that waited for it](MW4-layout-change-fails-waiting-batch.md): fixed; no cost
+- [MB4: a cancelled HTTP ticket had no CPU time when read by id](MB4-cpu-time-by-ticket-id.md): fixed; from cluster version 2
+- [MB5, MB6, MB7, MB8: the console's History and Usage pages, and its team form](MB5-console-history-and-team-form.md): fixed; MB7 now says what it did not save, and MB8 is a correction of the manual
+- [MU8: the first example of the change feed could not connect](MU8-change-feed-example.md): fixed in the manual
+- [MU9: analysts lost a snapshot after a dbt run](MU9-history-grant-after-dbt-run.md): fixed in the guide
+- [MB3: the query history omits the CPU time of a revoked query](MB3-cpu-time-of-revoked-query.md): open; no fix tried
+- [MB9: the console shows nothing new without the managers](MB9-console-without-managers.md): open; no fix tried, because it would delay revocations
+- [MU5: `GROUP BY` a primary key allows no other column](MU5-group-by-primary-key.md): open; no fix tried
+- [ML7: six differences from PostgreSQL](ML7-client-differences.md): open; the two silent ones are gone, and four errors remain
+- [NL3: parallel percentiles and windows are slow on numerics above 64 bits](NL3-buckets-of-wide-numerics.md): open; no fix tried
+- [LK11: statements are refused while the query history cannot be written](LK11-unwritable-history-refuses-statements.md): open; has a test now
+- [FC1: steady schema changes delay a handover](FC1-steady-commits-prevent-handover.md): open; has a test now
+- [NF1: one team's MERGEs terminate the only snapshot of another team](NF1-merges-terminate-another-snapshot.md): fixed where a team above its share has several versions; open where each has one, because sparing them restores EH1
+
+## Earlier releases
+
 - [AC1: set_config and pg_terminate_backend did nothing if their result was unused](AC1-unused-call-is-dropped.md)
 - [AC2: nine differences from PostgreSQL were not listed](AC2-unlisted-differences.md)
 - [AC3: each NULL of a text column was copied as a full string](AC3-null-text-is-copied.md)
@@ -35,14 +166,12 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [BQ5: a view's exported text named a shadowed relation without its schema](BQ5-shadowed-name-in-exported-view.md)
 - [BQ6: a later table captured a view's regclass literal](BQ6-regclass-literal-captured.md)
 - [BS1: a new replica showed `in_sync` before it had the retained files](BS1-in-sync-without-retained-files.md)
-- [BS2: the drivers of concurrent queries filled a small heap](BS2-drivers-fill-a-small-heap.md)
 - [CA1: a drain and DROP NODE in one transaction skipped the verification](CA1-drain-and-drop-in-one-transaction.md)
 - [CA2: DROP NODE counted a new, empty worker as the second copy](CA2-drop-node-counts-an-empty-worker.md)
 - [CA3: an exact tie of a numeric power was still rounded down](CA3-approximation-below-a-tie.md)
 - [CA4: a restore gave a dropped team's leftover grant to a team of the target](CA4-restore-revives-leftover-grant.md)
 - [CA5: a drain that had waited for a dead worker trusted an old verification](CA5-drain-trusts-an-old-verification.md)
 - [CB1: while most workers were down, an HTTP write blocked its team's reads](CB1-waiting-write-blocks-reads.md)
-- [CB2: one team's segments made the inserts of every other team fail (partly open)](CB2-segments-of-one-team-block-others.md)
 - [CB3: a drain that had waited for a manager trusted an old verification](CB3-waiting-drain-trusts-old-verification.md)
 - [CC1: admin could not log in after a cluster got credentials](CC1-stored-admin-has-no-password.md)
 - [CC3: after a repeat, a prepared statement stored other values (also CC2)](CC3-types-of-a-repeat-outlive-it.md)
@@ -53,7 +182,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [CD4: a correct view of 0.4.0 was refused after an upgrade](CD4-readable-view-refused.md)
 - [CD5: a gated subquery fails for rows that its guard skipped (open)](CD5-gated-subquery-evaluates-more-rows.md)
 - [CE1: a coordinator that reaches no worker keeps its HTTP tickets (partly open)](CE1-coordinator-without-workers.md)
-- [CE2: a backup contained the erased default of an added column](CE2-erased-default-in-backup.md)
 - [CE3: the result of an unreachable coordinator was reported as gone](CE3-unreachable-result-reported-gone.md)
 - [CE4: a large commit that was never sent delayed a failover](CE4-waiting-commit-delays-failover.md)
 - [CF1: current_setting saw a set_config that PostgreSQL runs later](CF1-setting-read-too-late.md)
@@ -72,7 +200,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [DB7: percentages and plain numbers were mixed across files](DB7-percentages-across-files.md)
 - [DC1: a forced recovery applies an aborted commit whose files were never repaired](DC1-aborted-commit-is-not-repaired.md)
 - [DC2: a backup of several teams did not fit an identical cluster](DC2-restore-exceeds-one-share.md)
-- [DH1: open transactions retain write history on a coordinator (open)](DH1-open-transactions-retain-history.md)
 - [DL1: pg_settings showed timeouts with a unit](DL1-timeout-units-in-pg-settings.md)
 - [DM1: a split's unfinished output leaked after a lease expiry](DM1-split-output-leaks.md)
 - [DN1: a write hung, and kept its threads, after an OutOfMemoryError in its completion](DN1-write-hangs-after-an-error.md)
@@ -103,7 +230,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [EF2: an aggregate was assigned to the query that a WITH item reads](EF2-aggregate-of-a-correlated-item.md)
 - [EG1: subqueries that contain a self join were merged](EG1-self-join-inside-merged-subqueries.md)
 - [EG2: an outer join lost matches under a volatile CASE test](EG2-volatile-test-on-both-join-inputs.md)
-- [EH1: a team's first four snapshot versions are not counted (open)](EH1-first-versions-are-not-counted.md)
 - [EH2: idle sessions retained a catalog version](EH2-idle-sessions-retain-a-version.md)
 - [EH3: the statistics that ANALYZE replaces were not charged to snapshots](EH3-analyze-is-not-charged.md)
 - [EH4: a shared write history was charged to every team](EH4-shared-history-charged-to-every-team.md)
@@ -119,7 +245,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [FB1: a key with a volatile operand of CASE or nullif was evaluated again](FB1-volatile-operand-of-a-key.md)
 - [FB2: the loader stored the whole amount `1.234,-` as a negative number](FB2-dash-for-a-zero-fraction.md)
 - [FB3: the loader misread the decimal commas of `7,5 h` and `1,08 345`](FB3-decimal-comma-misread.md)
-- [FC1: steady schema changes on an isolated coordinator delay its handover (open)](FC1-steady-commits-prevent-handover.md)
 - [FE1: a planned stop resets the connection of a pipelining client](FE1-stop-resets-pipelining-client.md)
 - [FE2: subqueries that read two equal volatile views in opposite roles were one key](FE2-order-of-volatile-sources.md)
 - [FF1: a volatile operand in a correlated subquery had one value for all outer rows](FF1-volatile-operand-in-a-subquery.md)
@@ -127,10 +252,8 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [FF3: the loader misread the intervals `7h30` and `1 200 h`](FF3-interval-field-without-unit.md)
 - [FF4: `EXPLAIN (ANALYSE)` was refused](FF4-explain-analyse-option.md)
 - [FF5: independent calls of a searched CASE were taken for one shared operand](FF5-independent-calls-match-a-shared-operand.md)
-- [FF6: after a large restore, a team within its share gets 53000 for a while (open)](FF6-restored-tables-count-as-one-team.md)
 - [FF7: a volatile window key that repeats a select list item was evaluated again](FF7-volatile-window-key.md)
 - [FG1: steady large commits postponed the transfer of leadership without limit](FG1-large-commits-postpone-transfer.md)
-- [FG2: an administrator's definitions can fill a manager's heap (open)](FG2-catalog-fills-a-managers-heap.md)
 - [FH1: a sort key with a volatile operand of IN does not match its item](FH1-volatile-operand-of-in-as-a-key.md)
 - [FH2: a volatile call in a derived table of a correlated subquery is shared by outer rows](FH2-volatile-call-in-a-derived-table.md)
 - [FH3: the loader misread a negative interval in the style sql_standard](FH3-negative-standard-interval.md)
@@ -180,11 +303,9 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [KC9: Calls without checkpoints could stall another team](KC9-long-calls-hold-all-carriers.md)
 - [KC10: a huge commit stops admission while it is applied](KC10-huge-commit-stops-admission.md)
 - [KC12: files and directories that a power failure could remove](KC12-missing-synchronizations.md)
-- [KC16: replaced files stay while a manager is down or a snapshot is open](KC16-replaced-files-fill-disks.md)
 - [KC17: five managers needed 45 s for their first quorum](KC17-slow-first-quorum.md)
 - [KC18: 275 queries failed at once in the close in which the leader lost power](KC18-failures-at-leader-power-loss.md)
 - [KC19: false alarms delay the verdicts on unreachable workers](KC19-false-alarms-delay-verdicts.md)
-- [KC20: a coordinator's heap had not leveled off after 30 minutes](KC20-coordinator-heap-growth.md)
 - [KC21: A write held a file for each shard, and deletion bitmaps filled the heap](KC21-open-files-and-deletion-bitmaps.md)
 - [KC22: Finished queries deviate from the weighted share (not a bug)](KC22-finished-queries-by-weight.md)
 - [KC23: A flood raises the p99 of other teams (not a bug)](KC23-shared-collection-pauses.md)
@@ -377,7 +498,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [WL1: The manual implied that a request id outlives a rollback](WL1-request-id-after-rollback.md)
 - [WL2: A MERGE commits beside an UPDATE to its key (not a bug)](WL2-merge-beside-update.md)
 - [WL3: A failed HTTP ticket hid a later commit of its request id](WL3-failed-ticket-hides-commit.md)
-- [WL4: HTTP ignores a user's default settings (not a bug)](WL4-http-and-user-defaults.md)
 - [WL5: The loader confused columns that differ in a symbol, and dropped an index](WL5-load-ignores-unit-symbols.md)
 - [WL6: A subquery read a key expression instead of the key column](WL6-subquery-reads-key-expression.md)
 - [WL7: A whole row of a catalog table had its system columns](WL7-whole-row-has-system-columns.md)
@@ -465,7 +585,6 @@ One file per bug, by its id. [Known issues](../../docs/known-issues.md) lists th
 - [The test of upgraded clusters assumed that all workers register together](../upgrade-test-assumed-fixed-placement.md)
 - [View barriers: errors and measurements reveal removed rows](../view-errors-reveal-rows.md)
 - [Keep a chosen shard count that was once the default](chosen-shard-count-outgrown.md)
-- [Keep `string_agg` and `array_agg` distributed on a busy cluster](consolidated-concatenations.md)
 - [The kept input of a COPY failed its team's cursors](copy-spool-fails-cursors.md)
 - [Cursors retained the result cache's aggregate states](cursors-retain-aggregate-states.md)
 - [A dropped column returned in a snapshot's dropped table](dropped-column-returns-in-a-snapshot.md)

@@ -161,7 +161,9 @@ final class SnapshotMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "NF1: a snapshot retains the MERGE keys of other teams", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "NF1: a snapshot retains the MERGE keys of other teams",
+            withExceptions = AssertionError.class)
     void keepsTheOnlySnapshotOfEachTeamBesideMerges() throws Exception {
         try (TestCluster cluster = startCluster()) {
             cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");

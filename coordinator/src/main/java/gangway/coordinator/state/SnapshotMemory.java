@@ -145,8 +145,8 @@ public final class SnapshotMemory {
                 .filter(usages -> !usages.isEmpty())
                 .toList();
         return teams.stream()
-                .max(Comparator.comparing(
-                                (List<Usage> usages) -> usages.size() > 1 && sumBytes(usages) > capacityBytes / teams.size())
+                .max(Comparator.comparing((List<Usage> usages) ->
+                                usages.size() > 1 && sumBytes(usages) > capacityBytes / teams.size())
                         .thenComparingLong(SnapshotMemory::sumBytes))
                 .orElse(List.of());
     }
