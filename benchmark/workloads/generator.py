@@ -267,6 +267,8 @@ def write_workload(
     arguments = parse_arguments()
     output_directory: Path = arguments.output_directory
     output_directory.mkdir(parents=True, exist_ok=True)
+    # bin/replay-close stores its expected answers there.
+    shutil.rmtree(output_directory / "answers", ignore_errors=True)
     tables = define_tables(arguments.scale, arguments.workers, arguments.seed, arguments.hot_key_share)
     (output_directory / "schema.sql").write_text("\n".join(map(format_create_table, tables)), encoding="utf-8")
     write_data(tables, output_directory / "data", arguments)

@@ -1,5 +1,6 @@
 package gangway.benchmark;
 
+import java.io.Serializable;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -15,7 +16,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a query, with values in a form that does not depend on the JDBC driver. */
-public record QueryResult(List<List<@Nullable Object>> rows) {
+public record QueryResult(List<List<@Nullable Object>> rows) implements Serializable {
     /** The relative tolerance that applies if either of two numbers is a float. Other values must be equal. */
     private static final double FLOAT_TOLERANCE = 1e-9;
 

@@ -1,5 +1,6 @@
 package gangway.benchmark.comparison;
 
+import gangway.benchmark.monthend.AnswerChecker;
 import gangway.benchmark.monthend.QueryOutcome;
 import gangway.benchmark.monthend.ReplayReport;
 import gangway.benchmark.monthend.TraceQuery;
@@ -18,8 +19,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import picocli.CommandLine;
@@ -41,13 +44,15 @@ public final class ReplayCloseCommand implements Callable<Integer> {
 
     @Option(
             names = "--coordinators",
-            required = true,
             split = ",",
             paramLabel = "HOST:PORT",
-            description = "SQL addresses.")
+            description = "SQL addresses. Without them, the command only stores the expected answers.")
     private List<String> coordinators = new ArrayList<>();
 
-    @Option(names = "--check-interval", description = "Compare one answer in this many with DuckDB's. Default: 10.")
+    @Option(
+            names = "--check-interval",
+            description =
+                    "Compare the answers of one query in this many, and of its repeats, with DuckDB's. Default: 10.")
     private int checkInterval = 10;
 
     public static void main(String[] arguments) {
@@ -62,6 +67,18 @@ public final class ReplayCloseCommand implements Callable<Integer> {
         }
         ScriptedClose close = new ScriptedClose(workloadDirectory);
         List<TraceQuery> trace = close.readTrace("trace.jsonl");
+        List<TraceQuery> checkedQueries = IntStream.range(0, trace.size())
+                .filter(index -> index % checkInterval == 0)
+                .mapToObj(trace::get)
+                .toList();
+        Path answerFile = workloadDirectory.resolve("answers", "interval-" + checkInterval);
+        if (!Files.exists(answerFile)) {
+            Files.createDirectories(workloadDirectory.resolve("answers"));
+            close.computeAnswers(checkedQueries).writeAnswers(answerFile);
+        }
+        if (coordinators.isEmpty()) {
+            return 0;
+        }
         Files.createDirectories(closeDirectory);
         Instant connectTime = Instant.now();
         AtomicReference<Instant> startTime = new AtomicReference<>(connectTime);
@@ -73,14 +90,11 @@ public final class ReplayCloseCommand implements Callable<Integer> {
         });
         writeTickets(connectTime);
         writeHistory(outcomes, Objects.requireNonNull(startTime.get()));
-        List<QueryOutcome> sample = IntStream.range(0, outcomes.size())
-                .filter(index ->
-                        index % checkInterval == 0 || outcomes.get(index).error() != null)
-                .mapToObj(outcomes::get)
+        Set<String> checkedTexts = checkedQueries.stream().map(TraceQuery::sql).collect(Collectors.toSet());
+        List<QueryOutcome> sample = outcomes.stream()
+                .filter(outcome -> checkedTexts.contains(outcome.query().sql()) || outcome.error() != null)
                 .toList();
-        ReplayReport checked = ReplayReport.checkOutcomes(
-                sample,
-                close.computeAnswers(sample.stream().map(QueryOutcome::query).toList()));
+        ReplayReport checked = ReplayReport.checkOutcomes(sample, AnswerChecker.readAnswers(answerFile));
         System.out.println(new ReplayReport(outcomes, checked.wrongAnswers(), checked.errors()).formatSummary());
         System.out.printf(
                 "%,d answers were compared with DuckDB's; the others count as correct%n",

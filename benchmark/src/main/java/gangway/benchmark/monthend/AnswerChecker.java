@@ -8,6 +8,14 @@ import gangway.benchmark.ParallelTasks;
 import gangway.benchmark.ProgressListener;
 import gangway.benchmark.QueryResult;
 import gangway.benchmark.TableLoader;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -20,7 +28,9 @@ import java.util.concurrent.ExecutionException;
 import org.duckdb.DuckDBConnection;
 
 /** Holds DuckDB's answer to every query of a trace. Thread-safe. */
-public final class AnswerChecker {
+public final class AnswerChecker implements Serializable {
+    private static final long serialVersionUID = 1;
+
     private final ImmutableMap<String, QueryResult> expectedResultsBySql;
 
     private AnswerChecker(ImmutableMap<String, QueryResult> expectedResultsBySql) {
@@ -64,6 +74,20 @@ public final class AnswerChecker {
             resultsBySql.put(outcome.query().sql(), requireNonNull(outcome.result()));
         }
         return new AnswerChecker(resultsBySql.buildKeepingLast());
+    }
+
+    /** Reads a file that {@link #writeAnswers} wrote. */
+    public static AnswerChecker readAnswers(Path file) throws IOException, ClassNotFoundException {
+        try (ObjectInputStream input = new ObjectInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            return (AnswerChecker) input.readObject();
+        }
+    }
+
+    public void writeAnswers(Path file) throws IOException {
+        try (ObjectOutputStream output =
+                new ObjectOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+            output.writeObject(this);
+        }
     }
 
     /** Describes how {@code result} differs from the expected answer to {@code query}, if it does. */
