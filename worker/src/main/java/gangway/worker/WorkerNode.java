@@ -177,7 +177,7 @@ public final class WorkerNode implements AutoCloseable {
                                         transfer.getLimit().isNearlyReached())));
             }
         };
-        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, queries);
+        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler);
     }
 
     /** Starts a worker. {@code onFatalError} receives the reason if it can't be a member of the cluster. */

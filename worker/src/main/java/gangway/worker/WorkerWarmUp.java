@@ -9,7 +9,6 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import gangway.worker.heap.HeapPrefaulter;
-import gangway.worker.query.QueryRegistry;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,6 +30,9 @@ final class WorkerWarmUp implements AutoCloseable {
     /** Most of the gain comes in the first two rounds. The others bring the code that runs once per task to C2. */
     private static final int ROUND_COUNT = 10;
 
+    /** The warm-up continues beside real queries that use less than half of the cores. */
+    private static final int DELAY_PER_REAL_CPU_TIME = 2;
+
     private static final int PREFAULT_ROUND = 1;
     private static final double MIN_FREE_MEMORY_FRACTION = 0.25;
 
@@ -46,7 +48,6 @@ final class WorkerWarmUp implements AutoCloseable {
     private final WorkerOptions options;
     private final RpcEndpoint endpoint;
     private final CpuScheduler scheduler;
-    private final QueryRegistry realQueries;
     private @Nullable Thread thread;
     private boolean isClosed;
 
@@ -55,14 +56,12 @@ final class WorkerWarmUp implements AutoCloseable {
             NodeConfig config,
             WorkerOptions options,
             RpcEndpoint endpoint,
-            CpuScheduler scheduler,
-            QueryRegistry realQueries)
+            CpuScheduler scheduler)
             throws IOException {
         this.config = config;
         this.options = options;
         this.endpoint = endpoint;
         this.scheduler = scheduler;
-        this.realQueries = realQueries;
         config.deleteWarmUpFiles(); // A killed process leaves them behind.
         endpoint.onMessage(WarmUpScript.Offer.class, (coordinator, _) -> acceptOffer(coordinator));
     }
@@ -91,7 +90,7 @@ final class WorkerWarmUp implements AutoCloseable {
     private void runWarmUp(NodeAddress coordinator) {
         long startMillis = NodeTimer.readClockMillis();
         try (WarmUpCluster cluster = new WarmUpCluster(config)) {
-            IdleThrottle throttle = new IdleThrottle(realQueries::getStartCount);
+            IdleThrottle throttle = new IdleThrottle(() -> DELAY_PER_REAL_CPU_TIME * scheduler.getRealQueryCpuNanos() / options.coreCount());
             throttle.awaitIdleCpu();
             cluster.startWorkers(
                     new WorkerOptions(

@@ -33,7 +33,10 @@ import org.slf4j.LoggerFactory;
 public final class WorkerDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerDirectory.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-    private static final int CONNECTIONS_PER_TICK = 4;
+    private static final int MIN_CONNECTIONS_PER_TICK = 4;
+
+    /** A worker starts its warm-up only after an offer, so the offers take at most this many ticks in a cluster of any size. */
+    private static final int MAX_CONNECTION_TICK_COUNT = 40;
 
     private final RpcEndpoint endpoint;
     private final Supplier<Catalog> catalog;
@@ -129,7 +132,8 @@ public final class WorkerDirectory {
         int firstIndex = (int) workers.stream()
                 .filter(worker -> worker.registrationIndex() <= connectedRegistrationIndex)
                 .count();
-        for (int index = firstIndex; index < Math.min(workers.size(), firstIndex + CONNECTIONS_PER_TICK); index++) {
+        int connectionCount = Math.max(MIN_CONNECTIONS_PER_TICK, workers.size() / MAX_CONNECTION_TICK_COUNT);
+        for (int index = firstIndex; index < Math.min(workers.size(), firstIndex + connectionCount); index++) {
             List<Worker> peers =
                     workers.subList(0, usesTls && workers.size() <= Costs.MAX_FULL_MESH_WORKER_COUNT ? index : 0);
             endpoint.send(getAddress(workers.get(index)), new ConnectPeers(Lists.transform(peers, this::getAddress)));

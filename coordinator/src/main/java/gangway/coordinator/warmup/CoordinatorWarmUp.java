@@ -16,6 +16,7 @@ import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +34,8 @@ public final class CoordinatorWarmUp implements AutoCloseable {
 
     /** Enough for code that runs once per statement to leave the interpreter and the profiling tier. */
     private static final int ROUND_COUNT = 16;
+
+    private static final Duration DELAY_PER_REAL_QUERY = Duration.ofMillis(20);
 
     private static final int QUERIES_PER_CONNECTION = 2;
     private static final int INSERTED_ROW_COUNT = 200;
@@ -58,7 +61,7 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     /** Runs queries in idle time, until the rounds end or the calling thread is interrupted. */
     public void runRounds(NodeConfig config, LongSupplier realQueryCounter) {
         try (Closer resources = Closer.create()) {
-            IdleThrottle throttle = new IdleThrottle(realQueryCounter);
+            IdleThrottle throttle = new IdleThrottle(() -> realQueryCounter.getAsLong() * DELAY_PER_REAL_QUERY.toNanos());
             throttle.awaitIdleCpu();
             SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {

@@ -13,32 +13,34 @@ public final class IdleThrottle {
     /** A node that has been busy for this long has been warmed up by its real work. */
     private static final Duration TIMEOUT = Duration.ofMinutes(15);
 
-    /** After many real queries, more are likely to follow, and the warm-up's compilations would compete with theirs. */
-    private static final Duration DELAY_PER_QUERY = Duration.ofMillis(20);
+    /** Light work, such as a load or a few lookups, accumulates no more delay than this. */
+    private static final Duration IGNORED_DELAY = Duration.ofMillis(500);
 
     private static final Duration MAX_DELAY = Duration.ofSeconds(30);
 
     private static final double MIN_IDLE_FRACTION = 0.15;
 
     private final IdleCpuMeter meter;
-    private final LongSupplier queryCounter;
+    private final LongSupplier delayCounter;
     private final long startNanos = System.nanoTime();
     private long measuredAtNanos = startNanos;
     private double idleFraction;
-    private long lastQueryCount;
+    private long lastTotalDelayNanos;
     private long resumeAtNanos = startNanos;
 
-    /** {@code queryCounter} returns the number of real queries that the node has started. */
-    public IdleThrottle(LongSupplier queryCounter) throws IOException {
-        this.queryCounter = queryCounter;
+    /**
+     * {@code delayCounter} returns the total nanoseconds by which the node's real work postpones the warm-up. After much real work, more
+     * is likely to follow, and the warm-up's compilations would compete with it.
+     */
+    public IdleThrottle(LongSupplier delayCounter) throws IOException {
+        this.delayCounter = delayCounter;
         meter = new IdleCpuMeter(Path.of("/proc"));
     }
 
     /** Returns when the next step may start. The timeout counts from this object's creation. */
     public void awaitIdleCpu() throws IOException, InterruptedException, TimeoutException {
         while (System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
-
-            if (!hasRecentQueries() && hasIdleCpu()) {
+            if (!isPostponed() && hasIdleCpu()) {
                 return;
             }
             Thread.sleep(MEASUREMENT_INTERVAL);
@@ -55,12 +57,12 @@ public final class IdleThrottle {
         return idleFraction >= MIN_IDLE_FRACTION;
     }
 
-    private boolean hasRecentQueries() {
+    private boolean isPostponed() {
         long nowNanos = System.nanoTime();
-        long newQueryCount = queryCounter.getAsLong() - lastQueryCount;
-        lastQueryCount += newQueryCount;
-        long delayNanos = Math.max(0, resumeAtNanos - nowNanos) + newQueryCount * DELAY_PER_QUERY.toNanos();
+        long addedNanos = delayCounter.getAsLong() - lastTotalDelayNanos;
+        lastTotalDelayNanos += addedNanos;
+        long delayNanos = Math.max(0, resumeAtNanos - nowNanos) + addedNanos;
         resumeAtNanos = nowNanos + Math.min(delayNanos, MAX_DELAY.toNanos());
-        return delayNanos > 0;
+        return delayNanos > IGNORED_DELAY.toNanos();
     }
 }

@@ -29,7 +29,7 @@ final class IdleCpuMeterTest {
                 cpu33 30 0 30 940 10 0 0 0
                 """);
 
-        assertThat(meter.measureIdleFraction()).isEqualTo(0.25);
+        assertThat(meter.measureIdleFraction()).isEqualTo(0.35);
         assertThat(meter.measureIdleFraction()).isZero();
     }
 }

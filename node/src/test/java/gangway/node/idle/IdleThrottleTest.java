@@ -3,6 +3,7 @@ package gangway.node.idle;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ final class IdleThrottleTest {
             if (pollCount.incrementAndGet() == 5) {
                 Thread.currentThread().interrupt();
             }
-            return 10_000;
+            return Duration.ofMinutes(1).toNanos();
         });
 
         assertThatThrownBy(throttle::awaitIdleCpu).isInstanceOf(InterruptedException.class);

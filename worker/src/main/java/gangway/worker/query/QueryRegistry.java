@@ -39,7 +39,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,6 @@ public final class QueryRegistry {
     private final EarlyMessages earlyMessages = new EarlyMessages();
     private final Set<Long> startedGrantIndexes = new HashSet<>();
     private volatile int ownWorkerIndex = -1;
-    private final AtomicLong startCount = new AtomicLong();
     private volatile long lastActivityMillis = Long.MIN_VALUE;
     private volatile boolean isStopping;
     private volatile boolean isDiskStalled;
@@ -187,10 +185,6 @@ public final class QueryRegistry {
         return controller.hasOpenWrite(NodeTimer.readClockMillis());
     }
 
-    public long getStartCount() {
-        return startCount.get();
-    }
-
     public synchronized void requestReconciliation(long tableId) {
         controller.requestReconciliation(tableId);
     }
@@ -211,7 +205,6 @@ public final class QueryRegistry {
         WorkerQuery query =
                 new WorkerQuery(start, coordinator, endpoint, links, services, threads, () -> onExited(start));
         lastActivityMillis = NodeTimer.readClockMillis();
-        startCount.incrementAndGet();
         runStep(() -> {
             WorkerQuery previous = queriesByGrantIndex.get(grant.grantIndex());
             if (previous == null || (previous.hasExited() && previous.getSplitIndex() < start.splitIndex())) {

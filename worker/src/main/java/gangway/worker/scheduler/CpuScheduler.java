@@ -58,6 +58,7 @@ public final class CpuScheduler {
     // The sums over all slices. They are written under the lock.
     private long sliceNanos;
     private long sliceCpuNanos;
+    private long warmUpCpuNanos;
 
     private CpuScheduler(int coreCount) {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
@@ -95,6 +96,13 @@ public final class CpuScheduler {
     public long getSliceCpuNanos() {
         synchronized (lock) {
             return sliceCpuNanos;
+        }
+    }
+
+    /** Returns the CPU time of all slices but those of the warm-up. */
+    public long getRealQueryCpuNanos() {
+        synchronized (lock) {
+            return sliceCpuNanos - warmUpCpuNanos;
         }
     }
 
@@ -195,6 +203,7 @@ public final class CpuScheduler {
             stalledCarriers.remove(caller);
             sliceNanos += slice.elapsedNanos();
             sliceCpuNanos += slice.cpuNanos();
+            warmUpCpuNanos += thread.account.team.isWarmUp ? slice.cpuNanos() : 0;
             slowdownMeter.removeThread(slice);
             slowdown = slowdownMeter.getSlowdown();
             thread.account.runnableThreadCount--;
