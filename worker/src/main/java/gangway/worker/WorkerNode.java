@@ -130,6 +130,7 @@ public final class WorkerNode implements AutoCloseable {
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(managers::getAddresses, registration);
         LinkMonitor links = new LinkMonitor(endpoint, managers::getAddresses, /* isWorker= */ true);
+        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler);
         queries = new QueryRegistry(
                 endpoint,
                 managers,
@@ -138,6 +139,7 @@ public final class WorkerNode implements AutoCloseable {
                 controller,
                 services,
                 threads,
+                warmUp::isUnfinished,
                 new QueryRegistry.MembershipListener() {
                     @Override
                     public void onRegistered(int workerIndex, long clusterId) {
@@ -177,7 +179,6 @@ public final class WorkerNode implements AutoCloseable {
                                         transfer.getLimit().isNearlyReached())));
             }
         };
-        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler);
     }
 
     /** Starts a worker. {@code onFatalError} receives the reason if it can't be a member of the cluster. */

@@ -1,5 +1,6 @@
 package gangway.worker;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
@@ -36,6 +37,9 @@ final class WorkerWarmUp implements AutoCloseable {
     private static final int PREFAULT_ROUND = 1;
     private static final double MIN_FREE_MEMORY_FRACTION = 0.25;
 
+    /** A worker that has had no offer for this long assumes that the coordinators make none. */
+    private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(20);
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
     /** The query memory of each temporary worker. It comes from the collector's headroom, not from the real worker's pool. */
@@ -48,15 +52,12 @@ final class WorkerWarmUp implements AutoCloseable {
     private final WorkerOptions options;
     private final RpcEndpoint endpoint;
     private final CpuScheduler scheduler;
+    private final Stopwatch uptime = Stopwatch.createStarted();
     private @Nullable Thread thread;
     private boolean isClosed;
 
     /** The warm-up starts with the first coordinator's offer. */
-    WorkerWarmUp(
-            NodeConfig config,
-            WorkerOptions options,
-            RpcEndpoint endpoint,
-            CpuScheduler scheduler)
+    WorkerWarmUp(NodeConfig config, WorkerOptions options, RpcEndpoint endpoint, CpuScheduler scheduler)
             throws IOException {
         this.config = config;
         this.options = options;
@@ -79,10 +80,19 @@ final class WorkerWarmUp implements AutoCloseable {
         }
     }
 
+    /** Returns whether the warm-up runs, or will probably start soon. */
+    synchronized boolean isUnfinished() {
+        return thread != null
+                ? thread.isAlive()
+                : WarmUpScript.IS_ENABLED && hasHeadroom() && uptime.elapsed().compareTo(OFFER_TIMEOUT) < 0;
+    }
+
+    private boolean hasHeadroom() {
+        return Runtime.getRuntime().maxMemory() - options.memoryBytes() >= MIN_HEADROOM_BYTES;
+    }
+
     private synchronized void acceptOffer(NodeAddress coordinator) {
-        if (thread == null
-                && !isClosed
-                && Runtime.getRuntime().maxMemory() - options.memoryBytes() >= MIN_HEADROOM_BYTES) {
+        if (thread == null && !isClosed && hasHeadroom()) {
             thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(coordinator));
         }
     }
@@ -90,7 +100,8 @@ final class WorkerWarmUp implements AutoCloseable {
     private void runWarmUp(NodeAddress coordinator) {
         long startMillis = NodeTimer.readClockMillis();
         try (WarmUpCluster cluster = new WarmUpCluster(config)) {
-            IdleThrottle throttle = new IdleThrottle(() -> DELAY_PER_REAL_CPU_TIME * scheduler.getRealQueryCpuNanos() / options.coreCount());
+            IdleThrottle throttle = new IdleThrottle(
+                    () -> DELAY_PER_REAL_CPU_TIME * scheduler.getRealQueryCpuNanos() / options.coreCount());
             throttle.awaitIdleCpu();
             cluster.startWorkers(
                     new WorkerOptions(

@@ -35,6 +35,10 @@ final class ReadinessProbe {
     private static final int ACCEPT_TIMEOUT_MILLIS = 5000;
     private static final int POLL_BACKOFF_DIVISOR = 50;
     private static final int REPORTED_LOG_LINES = 15;
+    /** The upgrade of a local cluster does not wait for the warm-ups of its workers. */
+    private static final String CAUGHT_UP_NODES_SQL =
+            "SELECT name FROM gangway.nodes WHERE state <> 'dead' AND (state <> 'joining' OR role = 'worker')";
+
     private static final String RUNNING_NODES_SQL = "SELECT name FROM gangway.nodes WHERE state <> 'dead'";
 
     private interface Check {
@@ -120,8 +124,7 @@ final class ReadinessProbe {
                 lastNode.role() == NodeRole.COORDINATOR ? List.of(lastNode) : cluster.listNodes(NodeRole.COORDINATOR));
         awaitSuccess(lastNode, CATCH_UP_TIMEOUT, () -> {
             Set<String> unreadyNames = new TreeSet<>(Lists.transform(nodes, LocalNode::name));
-            unreadyNames.removeAll(Set.copyOf(
-                    queries.queryColumn("SELECT name FROM gangway.nodes WHERE state NOT IN ('dead', 'joining')")));
+            unreadyNames.removeAll(Set.copyOf(queries.queryColumn(CAUGHT_UP_NODES_SQL)));
             unreadyNames.addAll(
                     queries.queryColumn("SELECT DISTINCT worker FROM gangway.shards WHERE state <> 'in_sync'"));
             if (!unreadyNames.isEmpty()) {

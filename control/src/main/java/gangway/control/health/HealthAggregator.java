@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.FailureDomains;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
@@ -81,7 +82,8 @@ public final class HealthAggregator {
                     Set.of(),
                     Set.of(),
                     Set.of(),
-                    addUnstableWorkers(degradedWorkers, workers, Set.of(), nowMillis));
+                    addUnstableWorkers(degradedWorkers, workers, Set.of(), nowMillis),
+                    Set.of());
         }
         int maxCount = getMaxAvoidedCount(workers.size());
         int maxRackCount = FailureDomains.getExpectedRackCount(workers) > 2 ? workers.size() / 2 : 0;
@@ -121,7 +123,8 @@ public final class HealthAggregator {
                 findReporters(HealthReport::isStopping),
                 slowWorkers.size() <= maxCount ? slowWorkers : Set.of(),
                 findReporters(HealthReport::isDiskStalled),
-                addUnstableWorkers(degradedWorkers, workers, avoidedWorkers, nowMillis));
+                addUnstableWorkers(degradedWorkers, workers, avoidedWorkers, nowMillis),
+                ClusterVersion.isActive(2) ? findReporters(HealthReport::isWarmingUp) : Set.of());
     }
 
     private Set<Integer> addUnstableWorkers(

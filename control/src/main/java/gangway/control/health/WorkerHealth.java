@@ -38,6 +38,7 @@ public final class WorkerHealth {
             delays.startRebalancing(nowMillis);
         }
         clusterHealth = health;
+        slowStart.setWarmingWorkers(health.warmingWorkers(), nowMillis);
     }
 
     public void updateWorkers(List<Worker> workers, long nowMillis) {
@@ -98,7 +99,7 @@ public final class WorkerHealth {
         Set<Integer> workerIndexes = Set.copyOf(Sets.union(slowLinks, stragglerDetector.findStragglers(nowMillis)));
         slowWorkers =
                 workerIndexes.size() <= HealthAggregator.getMaxAvoidedCount(workerCount) ? workerIndexes : Set.of();
-        return new HealthReport(HealthReport.COORDINATOR, unreachableWorkers, slowWorkers, false, false);
+        return new HealthReport(HealthReport.COORDINATOR, unreachableWorkers, slowWorkers, false, false, false);
     }
 
     /** Sets the links that have been broken for so long that this coordinator needs no verdict on them. */
@@ -138,7 +139,7 @@ public final class WorkerHealth {
      * <p>It also omits slow workers while another one is overloaded. The replicas of a hot shard all seem slow, and avoiding some
      * of them would leave that shard to the others.
      */
-    public Set<Integer> drawAvoidedWorkers(int workerCount, RandomGenerator random, long nowMillis) {
+    public Set<Integer> drawAvoidedWorkers(RandomGenerator random, long nowMillis) {
         Set<Integer> workerIndexes = getSuspectedWorkers();
         if (getUnreachableWorkers().containsAll(workerIndexes)) {
             workerIndexes.addAll(getDegradedWorkers());
@@ -147,9 +148,17 @@ public final class WorkerHealth {
                     && !delays.hasOverloadedWorker(Sets.union(allSlowWorkers, getDegradedWorkers()), nowMillis)) {
                 workerIndexes.addAll(allSlowWorkers);
             }
-            workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, random, nowMillis));
+        }
+        // A stopping worker still runs what it gets, and in a rolling restart one is nearly always stopping.
+        if (getUnreachableWorkers().containsAll(Sets.union(suspicionExpiriesByWorker.keySet(), getStalledWorkers()))) {
+            workerIndexes.addAll(slowStart.drawAvoidedWorkers(random, nowMillis));
         }
         return workerIndexes;
+    }
+
+    /** Returns whether plans use the worker only where they must, because it has not finished its warm-up. */
+    public boolean isAwaitingWarmUp(int workerIndex, long nowMillis) {
+        return slowStart.isAwaitingWarmUp(workerIndex, nowMillis);
     }
 
     /** Returns whether the choice of replicas now matters, so that a queued ticket would gain from a new plan. */

@@ -111,7 +111,8 @@ public sealed interface ManagerMessage
             Map<Integer, String> unreachableWorkers,
             Set<Integer> slowWorkers,
             boolean isStopping,
-            boolean isDiskStalled)
+            boolean isDiskStalled,
+            @SinceVersion(2) boolean isWarmingUp)
             implements ManagerMessage {
         public static final int COORDINATOR = -1;
 
@@ -124,7 +125,11 @@ public sealed interface ManagerMessage
         }
 
         public boolean hasEvidence() {
-            return isStopping || isDiskStalled || !unreachableWorkers.isEmpty() || !slowWorkers.isEmpty();
+            return isStopping
+                    || isDiskStalled
+                    || isWarmingUp
+                    || !unreachableWorkers.isEmpty()
+                    || !slowWorkers.isEmpty();
         }
     }
 

@@ -303,7 +303,7 @@ final class HealthAggregatorTest {
     private void reportLinks(long nowMillis, int reporter, Integer... peers) {
         Map<Integer, String> addresses = Maps.toMap(List.of(peers), peer -> "address-" + peer);
         aggregator.addReport(
-                "sender", new HealthReport(reporter, addresses, Set.of(), false, false), workers, nowMillis);
+                "sender", new HealthReport(reporter, addresses, Set.of(), false, false, false), workers, nowMillis);
     }
 
     private Set<Integer> findUnreachableWorkers(long nowMillis) {

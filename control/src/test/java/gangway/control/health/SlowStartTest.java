@@ -1,11 +1,13 @@
 package gangway.control.health;
 
 import static gangway.control.health.SlowStart.DURATION_MILLIS;
+import static gangway.control.health.SlowStart.MAX_WARM_UP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,42 @@ class SlowStartTest {
         assertThat(countPlansWithFirstWorker(0)).isEqualTo(PLAN_COUNT);
     }
 
+    @Test
+    void avoidsARestartedRackUntilItsWarmUpEnds() {
+        updateWorkers(0);
+        updateWorkers(5);
+        slowStart.setWarmingWorkers(Set.of(0, 1, 2, 3, 4), 100);
+        assertThat(countPlansWithFirstWorker(2 * DURATION_MILLIS)).isZero();
+        assertThat(slowStart.isAwaitingWarmUp(0, 2 * DURATION_MILLIS)).isTrue();
+
+        slowStart.setWarmingWorkers(Set.of(1, 2, 3, 4), 4 * DURATION_MILLIS);
+        assertThat(slowStart.isAwaitingWarmUp(0, 4 * DURATION_MILLIS)).isFalse();
+        assertThat(countPlansWithFirstWorker(9 * DURATION_MILLIS / 2)).isBetween(200L, 300L);
+    }
+
+    @Test
+    void stopsWaitingForAWarmUpThatDoesNotEnd() {
+        updateWorkers(0);
+        updateWorkers(1);
+        slowStart.setWarmingWorkers(Set.of(0), 100);
+        assertThat(countPlansWithFirstWorker(MAX_WARM_UP_MILLIS - 1)).isZero();
+        assertThat(slowStart.isAwaitingWarmUp(0, MAX_WARM_UP_MILLIS)).isFalse();
+        assertThat(countPlansWithFirstWorker(MAX_WARM_UP_MILLIS + DURATION_MILLIS))
+                .isEqualTo(PLAN_COUNT);
+    }
+
+    @Test
+    void usesTheLastWorkersToWarmUpAfterAStartOfMostWorkers() {
+        updateWorkers(0);
+        updateWorkers(8);
+        slowStart.setWarmingWorkers(Set.of(0, 1, 2, 3, 4, 5, 6, 7), 100);
+        assertThat(countPlansWithFirstWorker(100)).isEqualTo(PLAN_COUNT);
+
+        slowStart.setWarmingWorkers(Set.of(0), 200);
+        assertThat(countPlansWithFirstWorker(200)).isEqualTo(PLAN_COUNT);
+        assertThat(slowStart.isAwaitingWarmUp(0, 200)).isFalse();
+    }
+
     private void updateWorkers(int restartedCount) {
         WorkerIdentity identity = new WorkerIdentity("worker", 1, "localhost:1", "localhost", 256, 1);
         slowStart.updateWorkers(
@@ -50,9 +88,7 @@ class SlowStartTest {
 
     private long countPlansWithFirstWorker(long nowMillis) {
         return IntStream.range(0, PLAN_COUNT)
-                .filter(_ -> !slowStart
-                        .drawAvoidedWorkers(WORKER_COUNT, random, nowMillis)
-                        .contains(0))
+                .filter(_ -> !slowStart.drawAvoidedWorkers(random, nowMillis).contains(0))
                 .count();
     }
 }

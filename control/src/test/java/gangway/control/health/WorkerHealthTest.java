@@ -16,12 +16,13 @@ class WorkerHealthTest {
 
     @Test
     void avoidsADegradedWorkerEvenIfAnotherIsOverloaded() {
-        health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(SLOW_WORKER)), 0);
+        health.setClusterHealth(
+                new ClusterHealth(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of()), 0);
         for (int worker = 0; worker < WORKER_COUNT; worker++) {
             recordBacklog(worker, worker == 0 ? 9_000_000_000L : 1_000_000_000, 0);
         }
 
-        assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).containsExactly(SLOW_WORKER);
+        assertThat(health.drawAvoidedWorkers(new Random(1), 0)).containsExactly(SLOW_WORKER);
     }
 
     @Test
@@ -31,7 +32,7 @@ class WorkerHealthTest {
         }
         assertThat(health.getPlannedNanos(1, 0)).isNaN();
 
-        health.setClusterHealth(new ClusterHealth(Set.of(7), Set.of(), Set.of(), Set.of(), Set.of()), 0);
+        health.setClusterHealth(new ClusterHealth(Set.of(7), Set.of(), Set.of(), Set.of(), Set.of(), Set.of()), 0);
         health.addQueuedWork(1, 500, 0);
         health.addQueuedWork(1, -500, 0);
 
@@ -42,15 +43,16 @@ class WorkerHealthTest {
 
     @Test
     void avoidsASlowWorkerUnlessAnotherIsOverloaded() {
-        health.setClusterHealth(new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of()), 0);
+        health.setClusterHealth(
+                new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of(), Set.of()), 0);
         for (int worker = 0; worker < WORKER_COUNT; worker++) {
             recordBacklog(worker, worker == SLOW_WORKER ? 9_000_000_000L : 1_000_000_000, 0);
         }
-        assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).containsExactly(SLOW_WORKER);
+        assertThat(health.drawAvoidedWorkers(new Random(1), 0)).containsExactly(SLOW_WORKER);
 
         recordBacklog(SLOW_WORKER + 1, 9_000_000_000L, 0);
 
-        assertThat(health.drawAvoidedWorkers(WORKER_COUNT, new Random(1), 0)).isEmpty();
+        assertThat(health.drawAvoidedWorkers(new Random(1), 0)).isEmpty();
     }
 
     private void recordBacklog(int workerIndex, long backlogNanos, long nowMillis) {

@@ -181,7 +181,7 @@ final class ClusterChanges {
     /** Omits the dead coordinators, which keep no state and are refused if they return with an earlier release. */
     private List<NodeStatus> listNodes() {
         return NodeStatus.listNodes(
-                controlPlane,
+                session.getServices().queries(),
                 new ReadResult.Coordinators(
                         session.getCancellation().awaitFuture(controlPlane.listLiveCoordinators())));
     }

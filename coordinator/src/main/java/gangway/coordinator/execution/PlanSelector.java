@@ -163,8 +163,7 @@ final class PlanSelector {
     private DistributedPlan callPlanner(Catalog catalog) {
         return callPlanner(
                 catalog,
-                health.drawAvoidedWorkers(
-                        catalog.workers().size(), ThreadLocalRandom.current(), NodeTimer.readClockMillis()),
+                health.drawAvoidedWorkers(ThreadLocalRandom.current(), NodeTimer.readClockMillis()),
                 /* allowsRemoteWriters= */ false);
     }
 

@@ -48,7 +48,7 @@ public final class ClusterMonitor {
                 controlPlane.readState(new ReadRequest.ListTeamReservations(), ReadResult.TeamReservations.class);
         CompletableFuture<CheckedCatalog> checkedCatalog = CheckedCatalog.readCatalog(controlPlane);
         List<NodeStatus> nodes = NodeStatus.listNodes(
-                controlPlane,
+                queries,
                 Blocking.awaitFuture(
                         controlPlane.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class)));
         long timeMillis = System.currentTimeMillis();

@@ -93,7 +93,7 @@ public final class PrometheusScrape {
         }
         addNodes(overview.nodes(), "manager", "live", "dead", "joining");
         addNodes(overview.nodes(), "coordinator", "live", "dead");
-        addNodes(overview.nodes(), "worker", "live", "dead", "draining", "drained");
+        addNodes(overview.nodes(), "worker", "live", "dead", "joining", "draining", "drained");
 
         List<WorkerLoad> workers = overview.workers();
         addSum("workers.capacity.threads", "Thread capacity of live workers", workers, WorkerLoad::threadCapacity);

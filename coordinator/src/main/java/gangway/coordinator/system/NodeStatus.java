@@ -4,8 +4,11 @@ import com.google.common.base.Ascii;
 import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.ManagerStatus;
+import gangway.control.health.WorkerHealth;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.execution.QueryService;
+import gangway.node.NodeTimer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,9 @@ public record NodeStatus(
         int clusterVersion,
         @Nullable Integer maxClusterVersion) {
     /** Lists the managers, the coordinators, and the workers in index order. */
-    public static List<NodeStatus> listNodes(ControlPlane controlPlane, ReadResult.Coordinators coordinators) {
+    public static List<NodeStatus> listNodes(QueryService queries, ReadResult.Coordinators coordinators) {
+        ControlPlane controlPlane = queries.getControlPlane();
+        WorkerHealth health = queries.getWorkers().getHealth();
         List<NodeStatus> nodes = new ArrayList<>();
         int clusterVersion = ClusterVersion.getActive();
         for (ManagerStatus manager : controlPlane.listManagers()) {
@@ -57,13 +62,10 @@ public record NodeStatus(
         }
         for (Worker worker : controlPlane.getCatalog().workers()) {
             if (worker.membership() != Worker.Membership.DROPPED) {
-                String state = worker.isAlive() && !worker.isActive()
-                        ? Ascii.toLowerCase(worker.membership().name())
-                        : formatLiveness(worker.isAlive());
                 nodes.add(new NodeStatus(
                         worker.getName(),
                         "worker",
-                        state,
+                        formatState(worker, health),
                         false,
                         worker.getAddress(),
                         worker.identity().version(),
@@ -73,6 +75,16 @@ public record NodeStatus(
             }
         }
         return nodes;
+    }
+
+    private static String formatState(Worker worker, WorkerHealth health) {
+        if (!worker.isAlive()) {
+            return "dead";
+        }
+        if (!worker.isActive()) {
+            return Ascii.toLowerCase(worker.membership().name());
+        }
+        return health.isAwaitingWarmUp(worker.index(), NodeTimer.readClockMillis()) ? "joining" : "live";
     }
 
     private static String formatLiveness(boolean isAlive) {

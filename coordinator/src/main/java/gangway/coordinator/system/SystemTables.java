@@ -235,7 +235,7 @@ public final class SystemTables {
                         SCHEMA_NAME,
                         "nodes",
                         _ -> NodeStatus.listNodes(
-                                queries.getControlPlane(),
+                                queries,
                                 reader.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class)))
                 .withColumn("name", DataType.TEXT, NodeStatus::name)
                 .withColumn("role", DataType.TEXT, NodeStatus::role)

@@ -2,6 +2,7 @@ package gangway.worker.query;
 
 import static java.util.Objects.requireNonNull;
 
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ManagerMessage;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ public final class QueryRegistry {
     private final WorkerController controller;
     private final TaskServices services;
     private final ThreadAccounting threads;
+    private final BooleanSupplier isWarmingUp;
     private final MembershipListener membershipListener;
     private final Map<Long, WorkerQuery> queriesByGrantIndex = new ConcurrentHashMap<>();
     private final EarlyMessages earlyMessages = new EarlyMessages();
@@ -88,7 +91,9 @@ public final class QueryRegistry {
             WorkerController controller,
             TaskServices services,
             ThreadAccounting threads,
+            BooleanSupplier isWarmingUp,
             MembershipListener membershipListener) {
+        this.isWarmingUp = isWarmingUp;
         this.endpoint = endpoint;
         this.managers = managers;
         this.links = links;
@@ -240,8 +245,13 @@ public final class QueryRegistry {
 
     private void sendHealthReport() {
         if (ownWorkerIndex >= 0) {
-            links.sendReport(
-                    new ManagerMessage.HealthReport(ownWorkerIndex, brokenLinks, Set.of(), isStopping, isDiskStalled));
+            links.sendReport(new ManagerMessage.HealthReport(
+                    ownWorkerIndex,
+                    brokenLinks,
+                    Set.of(),
+                    isStopping,
+                    isDiskStalled,
+                    ClusterVersion.isActive(2) && isWarmingUp.getAsBoolean()));
         }
     }
 
