@@ -184,6 +184,16 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.ensureConnection(peer);
     }
 
+    /** See {@link Transport#getCreatedConnectionCount}. */
+    public int getCreatedConnectionCount() {
+        return transport.getCreatedConnectionCount();
+    }
+
+    /** See {@link Transport#hasHandshakeBacklog}. */
+    public boolean hasHandshakeBacklog() {
+        return transport.hasHandshakeBacklog();
+    }
+
     /** See {@link Transport#pingConnections}. */
     public void pingConnections(Predicate<NodeAddress> isAffected) {
         transport.pingConnections(isAffected);

@@ -12,7 +12,9 @@ enum KeepAlive {
      * packet loss does not shorten it.
      */
     DURING_HANDSHAKE(2, 2, 45),
-    AFTER_HANDSHAKE(60, 5, 9);
+
+    /** Just short enough for firewalls that forget an idle connection after four minutes, since a worker has up to 1,023 peers. */
+    AFTER_HANDSHAKE(220, 5, 9);
 
     private final int idleSeconds;
     private final int intervalSeconds;

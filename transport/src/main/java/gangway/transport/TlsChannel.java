@@ -38,8 +38,8 @@ final class TlsChannel implements ByteChannel {
     private final SSLEngine engine;
     private final int recordBytes;
 
-    /** The received bytes that are not yet decrypted, before its position. They fit in one record. */
-    private final ByteBuffer inboundRecords;
+    /** The received bytes that are not yet decrypted. They fit in one record. */
+    private ByteBuffer inboundRecords = NO_RECORDS;
 
     private ByteBuffer unsentRecords = NO_RECORDS;
 
@@ -50,7 +50,6 @@ final class TlsChannel implements ByteChannel {
         this.socket = socket;
         this.engine = engine;
         recordBytes = engine.getSession().getPacketBufferSize();
-        inboundRecords = ByteBuffer.allocate(recordBytes);
     }
 
     /** Performs the handshake on a blocking socket, which may be made non-blocking afterwards. */
@@ -67,20 +66,26 @@ final class TlsChannel implements ByteChannel {
         TlsChannel channel = new TlsChannel(socket, engine);
         ByteBuffer unusedPlaintext = ByteBuffer.allocate(engine.getSession().getApplicationBufferSize());
         ByteBuffer outboundRecords = ByteBuffer.allocate(channel.recordBytes);
+        ByteBuffer receivedRecords = ByteBuffer.allocate(channel.recordBytes);
         while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
             switch (engine.getHandshakeStatus()) {
                 case NEED_TASK -> runWithPermit(engine.getDelegatedTask()::run);
                 case NEED_WRAP -> socket.write(channel.encryptRecords(ByteBuffer.allocate(0), outboundRecords));
                 default -> {
-                    boolean hasRecord = channel.decryptRecord(channel.inboundRecords.flip(), unusedPlaintext);
-                    channel.inboundRecords.compact();
-                    if (!hasRecord && socket.read(channel.inboundRecords) < 0) {
+                    boolean hasRecord = channel.decryptRecord(receivedRecords.flip(), unusedPlaintext);
+                    receivedRecords.compact();
+                    if (!hasRecord && socket.read(receivedRecords) < 0) {
                         throw new SSLException("the peer closed the connection during the TLS handshake");
                     }
                 }
             }
         }
+        channel.inboundRecords = copyRemainingBytes(receivedRecords.flip());
         return channel;
+    }
+
+    static boolean hasHandshakeBacklog() {
+        return HANDSHAKE_PERMITS.hasQueuedThreads();
     }
 
     private interface HandshakeStep {
@@ -100,14 +105,14 @@ final class TlsChannel implements ByteChannel {
     @Override
     public int read(ByteBuffer target) throws IOException {
         int startPosition = target.position();
-        ByteBuffer records = borrowBuffer().limit(MAX_READ_BYTES).put(inboundRecords.flip());
+        ByteBuffer records = borrowBuffer().limit(MAX_READ_BYTES).put(inboundRecords.array());
         try {
             boolean isEndOfStream = socket.read(records) < 0;
             records.flip();
             while (records.hasRemaining() && decryptRecord(records, target)) {
                 isEndOfStream = false;
             }
-            inboundRecords.clear().put(records);
+            inboundRecords = copyRemainingBytes(records);
             return isEndOfStream ? -1 : target.position() - startPosition;
         } finally {
             BULK_BUFFERS.addFirst(records);
@@ -137,13 +142,16 @@ final class TlsChannel implements ByteChannel {
         ByteBuffer records = borrowBuffer();
         try {
             socket.write(encryptRecords(plaintext, records));
-            if (records.hasRemaining()) {
-                unsentRecords =
-                        ByteBuffer.allocate(records.remaining()).put(records).flip();
-            }
+            unsentRecords = copyRemainingBytes(records);
         } finally {
             BULK_BUFFERS.addFirst(records);
         }
+    }
+
+    private static ByteBuffer copyRemainingBytes(ByteBuffer records) {
+        return records.hasRemaining()
+                ? ByteBuffer.allocate(records.remaining()).put(records).flip()
+                : NO_RECORDS;
     }
 
     private static ByteBuffer borrowBuffer() {

@@ -106,6 +106,16 @@ public final class Transport implements AutoCloseable {
         connections.computeIfAbsent(peer, this::openConnection);
     }
 
+    /** Returns the number of connections that this node has started to open or has accepted. */
+    public int getCreatedConnectionCount() {
+        return createdConnectionCount.get();
+    }
+
+    /** Returns whether a TLS handshake of this process waits for others to finish their computations. */
+    public boolean hasHandshakeBacklog() {
+        return TlsChannel.hasHandshakeBacklog();
+    }
+
     /** Sends a frame without blocking, and connects first if necessary. A failure is reported to the listener. */
     public void sendFrame(NodeAddress peer, Frame frame) {
         Connection connection = connections.get(peer);
@@ -248,6 +258,9 @@ public final class Transport implements AutoCloseable {
                 && existing.isToOtherProcess(peerHandshake.bootId())
                 && connections.replace(peerHandshake.address(), existing, connection)) {
             existing.closeLater(new IOException("the peer restarted"));
+        }
+        if (existing == null && establishedPeers.count(peerHandshake.address()) == 1) {
+            return;
         }
         // The peer may have closed its other connections during a partition. Their loss must be reported now,
         // and not at some later send.

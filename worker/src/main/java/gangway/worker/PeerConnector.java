@@ -1,22 +1,28 @@
 package gangway.worker;
 
-import com.google.common.collect.Iterators;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
-/** Opens connections to other workers a few at a time, so that no query waits for hundreds of TLS handshakes. Thread-safe. */
+/**
+ * Opens connections to other workers a few at a time, so that no query waits for hundreds of TLS handshakes. Thread-safe. See
+ * journal/connections-in-advance.md.
+ */
 final class PeerConnector {
-    static final Duration CONNECT_INTERVAL = Duration.ofMillis(500);
-    private static final int CONNECTIONS_PER_INTERVAL = 5;
+    static final Duration CONNECT_INTERVAL = Duration.ofMillis(100);
+
+    /** Includes the connections that peers and queries have opened. In a new JVM, these take about a third of a core. */
+    static final int CONNECTIONS_PER_INTERVAL = 4;
 
     private final RpcEndpoint endpoint;
 
-    /** Null until the first request. Every coordinator sends the same one. */
-    private @Nullable Iterator<NodeAddress> remainingAddresses;
+    /** Every coordinator sends a request after each registration of this worker. */
+    private final SequencedSet<NodeAddress> remainingAddresses = new LinkedHashSet<>();
+
+    private int previousConnectionCount;
 
     PeerConnector(RpcEndpoint endpoint) {
         this.endpoint = endpoint;
@@ -24,14 +30,15 @@ final class PeerConnector {
     }
 
     synchronized void openConnections() {
-        if (remainingAddresses != null) {
-            Iterators.limit(remainingAddresses, CONNECTIONS_PER_INTERVAL).forEachRemaining(endpoint::openConnection);
+        while (!remainingAddresses.isEmpty()
+                && endpoint.getCreatedConnectionCount() - previousConnectionCount < CONNECTIONS_PER_INTERVAL
+                && !endpoint.hasHandshakeBacklog()) {
+            endpoint.openConnection(remainingAddresses.removeFirst());
         }
+        previousConnectionCount = endpoint.getCreatedConnectionCount();
     }
 
-    private synchronized void addRequest(ConnectPeers request) {
-        if (remainingAddresses == null) {
-            remainingAddresses = request.addresses().iterator();
-        }
+    synchronized void addRequest(ConnectPeers request) {
+        remainingAddresses.addAll(request.addresses());
     }
 }

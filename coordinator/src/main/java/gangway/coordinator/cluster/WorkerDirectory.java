@@ -9,7 +9,6 @@ import gangway.control.health.WorkerHealth;
 import gangway.control.query.FailureCause;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
-import gangway.planner.cost.Costs;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.LinkMonitor;
@@ -19,7 +18,6 @@ import gangway.rpc.query.WarmUpScript;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,10 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class WorkerDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerDirectory.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-    private static final int MIN_CONNECTIONS_PER_TICK = 4;
-
-    /** A worker starts its warm-up only after an offer, so the offers take at most this many ticks in a cluster of any size. */
-    private static final int MAX_CONNECTION_TICK_COUNT = 40;
 
     private final RpcEndpoint endpoint;
     private final Supplier<Catalog> catalog;
@@ -45,8 +39,8 @@ public final class WorkerDirectory {
     private final WorkerHealth health = new WorkerHealth();
     private final boolean usesTls;
 
-    /** The workers that registered up to this index have been asked to connect. Confined to the timer. */
-    private long connectedRegistrationIndex;
+    /** Confined to the timer. */
+    private final ConnectionSchedule connectionSchedule = new ConnectionSchedule();
 
     public WorkerDirectory(RpcEndpoint endpoint, NodeConfig config, ControlPlane controlPlane) {
         this.endpoint = endpoint;
@@ -125,22 +119,14 @@ public final class WorkerDirectory {
 
     /** Connects to the next workers that have registered, offers them a warm-up, and with TLS has each connect to the earlier ones. */
     private void connectNewWorkers() {
-        List<Worker> workers = catalog.get().workers().stream()
-                .filter(Worker::isAlive)
-                .sorted(Comparator.comparingLong(Worker::registrationIndex))
-                .toList();
-        int firstIndex = (int) workers.stream()
-                .filter(worker -> worker.registrationIndex() <= connectedRegistrationIndex)
-                .count();
-        int connectionCount = Math.max(MIN_CONNECTIONS_PER_TICK, workers.size() / MAX_CONNECTION_TICK_COUNT);
-        for (int index = firstIndex; index < Math.min(workers.size(), firstIndex + connectionCount); index++) {
-            List<Worker> peers =
-                    workers.subList(0, usesTls && workers.size() <= Costs.MAX_FULL_MESH_WORKER_COUNT ? index : 0);
-            endpoint.send(getAddress(workers.get(index)), new ConnectPeers(Lists.transform(peers, this::getAddress)));
+        for (ConnectionSchedule.Turn turn :
+                connectionSchedule.advanceTick(catalog.get().workers())) {
+            NodeAddress address = getAddress(turn.worker());
+            endpoint.send(
+                    address, new ConnectPeers(usesTls ? Lists.transform(turn.peers(), this::getAddress) : List.of()));
             if (WarmUpScript.IS_ENABLED) {
-                endpoint.send(getAddress(workers.get(index)), new WarmUpScript.Offer());
+                endpoint.send(address, new WarmUpScript.Offer());
             }
-            connectedRegistrationIndex = workers.get(index).registrationIndex();
         }
     }
 }

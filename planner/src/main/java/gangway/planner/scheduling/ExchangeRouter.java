@@ -34,9 +34,6 @@ final class ExchangeRouter {
     /** Without a mesh, direct streams may need new connections, so they must cost this many times less than forwarding. */
     private static final double MAX_RATIO_WITHOUT_MESH = 1.5;
 
-    /** Each pair of these has a connection, with its keep-alives and about 50 KiB of heap on both sides. */
-    private static final int MAX_CONNECTED_WORKER_COUNT = 1024;
-
     private final WorkerGrid grid;
 
     ExchangeRouter(WorkerGrid grid) {
@@ -105,7 +102,7 @@ final class ExchangeRouter {
         if (width <= MAX_DIRECT_WIDTH_WITHOUT_MESH) {
             return 1;
         }
-        return hasSingleTask || grid.getWorkerCount() > MAX_CONNECTED_WORKER_COUNT
+        return hasSingleTask || grid.getWorkerCount() > WorkerGrid.MAX_CONNECTED_WORKER_COUNT
                 ? Double.POSITIVE_INFINITY
                 : MAX_RATIO_WITHOUT_MESH;
     }

@@ -14,15 +14,30 @@ import java.util.stream.Collectors;
  * The workers as a square, filled row by row in order of index. Wide exchanges follow its rows and columns. All queries
  * use the same grid, so each of N workers keeps connections to about 2 * sqrt(N) others.
  */
-final class WorkerGrid {
+public final class WorkerGrid {
+    /** Up to this cluster size, any two workers may have a stream. Each connection takes a TLS handshake and some heap on both sides. */
+    static final int MAX_CONNECTED_WORKER_COUNT = 1024;
+
     private final int[] liveWorkers;
     private final Set<Integer> avoidedWorkers;
     private final int sideLength;
 
-    WorkerGrid(int[] liveWorkers, Set<Integer> avoidedWorkers) {
+    public WorkerGrid(int[] liveWorkers, Set<Integer> avoidedWorkers) {
         this.liveWorkers = liveWorkers;
         this.avoidedWorkers = avoidedWorkers;
         sideLength = liveWorkers.length == 0 ? 1 : (int) Math.sqrt(Ints.max(liveWorkers)) + 1;
+    }
+
+    /** Returns the number of columns that restrict the streams of wide exchanges, which is 1 if any two workers may have one. */
+    public int getPeerColumnCount() {
+        return liveWorkers.length <= MAX_CONNECTED_WORKER_COUNT ? 1 : sideLength;
+    }
+
+    /** Returns whether wide exchanges may have streams between the two workers. */
+    public boolean arePeers(int worker, int otherWorker) {
+        return getPeerColumnCount() == 1
+                || getRow(worker) == getRow(otherWorker)
+                || getColumn(worker) == getColumn(otherWorker);
     }
 
     int getWorkerCount() {
