@@ -235,6 +235,12 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /** Sends a report, also under a later lease. {@code RequestCompleted} follows when the managers have applied it. */
+    public List<CoordinatorEffect> sendConfirmedReport(long requestId, Command.ReportActivity report) {
+        requests.sendWithBarrier(requestId, report);
+        return drainEffects();
+    }
+
     /**
      * Keeps the files of the current catalog version until {@link #releaseSnapshot} or {@code SnapshotsLost}. {@code
      * RequestCompleted} follows, when the replica is exactly that version.

@@ -83,11 +83,16 @@ final class ManagerChannel {
     }
 
     void sendCommand(Command command) {
+        sendCommands(List.of(command));
+    }
+
+    /** Sends small {@code commands} in one message, so that they share a log entry. */
+    void sendCommands(List<Command> commands) {
         if (withheldCommands != null) {
-            withheldCommands.add(command);
+            withheldCommands.addAll(commands);
             return;
         }
-        unsentCommands.add(command);
+        unsentCommands.addAll(commands);
         fillWindow();
     }
 
@@ -115,6 +120,8 @@ final class ManagerChannel {
     }
 
     private void fillWindow() {
+        long firstCommandNumber = appliedCommandNumber + unacknowledgedCommands.size() + 1;
+        List<Command> commands = new ArrayList<>();
         while (!unsentCommands.isEmpty() && unacknowledgedBytes < WINDOW_BYTES) {
             Command command = unsentCommands.remove();
             unacknowledgedCommands.add(command);
@@ -123,8 +130,9 @@ final class ManagerChannel {
                 // The running timeout is that of the earlier commands, and can end before the commit is encoded.
                 resendAtMillis = Long.MAX_VALUE;
             }
-            sendBatch(appliedCommandNumber + unacknowledgedCommands.size(), List.of(command));
+            commands.add(command);
         }
+        sendBatches(firstCommandNumber, commands.iterator());
     }
 
     private boolean isLargeCommitInTransit() {
@@ -294,8 +302,10 @@ final class ManagerChannel {
 
     private void resendCommands() {
         resendAtMillis = Long.MAX_VALUE;
-        long firstCommandNumber = appliedCommandNumber + 1;
-        Iterator<Command> remaining = unacknowledgedCommands.iterator();
+        sendBatches(appliedCommandNumber + 1, unacknowledgedCommands.iterator());
+    }
+
+    private void sendBatches(long firstCommandNumber, Iterator<Command> remaining) {
         while (remaining.hasNext()) {
             List<Command> commands = new ArrayList<>();
             long byteCount = 0;

@@ -60,8 +60,14 @@ final class RequestTracker {
             return;
         }
         confirmedCommands.put(requestId, command);
-        channel.sendCommand(command);
-        sendRequest(requestId, new Command.Barrier(requestId));
+        sendWithBarrier(requestId, command);
+    }
+
+    /** Sends {@code command} and a barrier that completes {@code requestId}. An expiry of the lease treats them separately. */
+    void sendWithBarrier(long requestId, Command command) {
+        Command barrier = new Command.Barrier(requestId);
+        pendingCommands.put(requestId, barrier);
+        channel.sendCommands(List.of(command, barrier));
     }
 
     /** Sends {@code commit}, or refuses it if the managers cannot hold it. It never waits for a later lease. */

@@ -29,6 +29,10 @@ final class CommitDeferral {
             if (!(proposal instanceof CommandBatch batch)) {
                 return false;
             }
+            if (endsReadOfQueuedTeam(batch, state)) {
+                isAwaited = true;
+                continue;
+            }
             for (Command command : batch.commands()) {
                 if (isConfirmedSuccess(command)) {
                     isAwaited |= state.isAwaitingReleases();
@@ -47,6 +51,14 @@ final class CommitDeferral {
         return command instanceof Command.ReleaseGrant release
                 && release.outcome() instanceof Outcome.Succeeded
                 && release.unconfirmedWorkers().isEmpty();
+    }
+
+    /** Such a read has waited in its team's queue, and so will the next one of its client. */
+    private static boolean endsReadOfQueuedTeam(CommandBatch batch, ClusterStateMachine state) {
+        return batch.commands().size() == 2
+                && batch.commands().getFirst() instanceof Command.ReportActivity activity
+                && batch.commands().getLast() instanceof Command.Barrier
+                && activity.statements().stream().allMatch(report -> state.hasTicketsAhead(report.key()));
     }
 
     /** An HTTP client waits for its ticket id, so its submission is never deferred. */

@@ -271,6 +271,12 @@ public final class AuditRegistry {
                 limitBytes == AuditSpace.NO_LIMIT ? null : limitBytes);
     }
 
+    @Nullable
+    Actor findActor(long statementKey) {
+        OpenStatement statement = statementsByKey.get(statementKey);
+        return statement == null ? null : statement.details.actor();
+    }
+
     private @Nullable OpenStatement findStatement(QueryRequest request) {
         return request.details() == null
                 ? null

@@ -6,6 +6,7 @@ import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlError;
 import gangway.control.admission.AdmissionRequest;
 import gangway.control.admission.AdmissionScheduler;
+import gangway.control.audit.Actor;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Worker;
@@ -248,6 +249,14 @@ public final class ClusterStateMachine {
         return getCatalog().teams().containsKey(request.team())
                 && scheduler.hasQueuedRequests(
                         request.team(), request.userName(), PriorityRules.selectPriority(getCatalog(), request));
+    }
+
+    /** Returns whether even an urgent request of the user of the open statement with {@code statementKey} would join a queue. */
+    public boolean hasTicketsAhead(long statementKey) {
+        Actor actor = tickets.audit.findActor(statementKey);
+        return actor != null
+                && getCatalog().teams().containsKey(actor.team())
+                && scheduler.hasQueuedRequests(actor.team(), actor.userName(), Priority.URGENT);
     }
 
     /** Returns the scheduler for forecasts, which must not change its replicated fields. */

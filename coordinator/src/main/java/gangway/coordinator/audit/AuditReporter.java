@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -72,11 +73,19 @@ public final class AuditReporter {
         controlPlane.sendCommand(new Command.ReportActivity(List.of(report), List.of()));
     }
 
+    /** Sends {@code report}, and waits until the managers have committed it. */
+    void commitReport(StatementReport report) {
+        awaitConfirmation(controlPlane.sendConfirmedReport(new Command.ReportActivity(List.of(report), List.of())));
+    }
+
     /** Waits until the managers have committed what was sent. */
-    void awaitManagers() {
+    private void awaitManagers() {
+        awaitConfirmation(controlPlane.synchronizeCatalog());
+    }
+
+    private void awaitConfirmation(CompletableFuture<Catalog> confirmation) {
         if (controlPlane.hasLeader()) {
-            TeamCarriers.runBlocking(() -> Blocking.awaitFuture(controlPlane
-                    .synchronizeCatalog()
+            TeamCarriers.runBlocking(() -> Blocking.awaitFuture(confirmation
                     .copy()
                     .completeOnTimeout(Catalog.INITIAL, CONFIRMATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
         }
@@ -128,9 +137,8 @@ public final class AuditReporter {
         StatementDetails details = request.details();
         if (details != null) {
             RecordedText.Failure failure = RecordedText.redactFailure(request.sql(), error, /* isParsed= */ false);
-            sendReport(new StatementReport(
+            commitReport(new StatementReport(
                     details.key(), details.withSql(failure.sql()), new StatementReport.End(failure.error(), null, 1)));
-            awaitManagers();
         }
     }
 

@@ -446,8 +446,7 @@ public final class StatementRecorder {
             report = new StatementReport(report.key(), null, report.end());
         }
         if (awaitsManagers) {
-            reporter.sendReport(report);
-            reporter.awaitManagers();
+            reporter.commitReport(report);
         } else {
             reporter.enqueueReport(report);
         }

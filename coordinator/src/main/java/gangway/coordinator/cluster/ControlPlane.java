@@ -233,6 +233,11 @@ public final class ControlPlane {
         enqueueStep(_ -> controller.sendCommand(command));
     }
 
+    /** Completes once the managers have applied {@code report}. It takes one log entry, and outlasts an expiry of the lease. */
+    public CompletableFuture<Catalog> sendConfirmedReport(Command.ReportActivity report) {
+        return sendRequest(pendingRequests, requestId -> controller.sendConfirmedReport(requestId, report));
+    }
+
     /** Completes with the coordinators that hold a lease. */
     public CompletableFuture<List<ReadResult.CoordinatorStatus>> listLiveCoordinators() {
         return readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class)
