@@ -214,6 +214,16 @@ public final class RpcEndpoint implements AutoCloseable {
         return transport.isSilentSince(peer, startNanos);
     }
 
+    /** See {@link Transport#hasLocalBacklog}. */
+    public boolean hasLocalBacklog(NodeAddress peer) {
+        return transport.hasLocalBacklog(peer);
+    }
+
+    /** See {@link Transport#isKernelSilent}. */
+    public boolean isKernelSilent(NodeAddress peer, Duration duration) {
+        return transport.isKernelSilent(peer, duration);
+    }
+
     /** Returns whether the silence of {@code peer} may be due to an unfinished handshake, which has its own timeout. */
     public boolean isInTlsHandshake(NodeAddress peer) {
         return transport.isInTlsHandshake(peer);

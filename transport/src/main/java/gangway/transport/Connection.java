@@ -13,6 +13,7 @@ import java.nio.channels.CancelledKeyException;
 import java.nio.channels.Channel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -228,6 +229,28 @@ final class Connection implements FrameDecoder.Sink {
     boolean isToOtherProcess(long bootId) {
         Handshake handshake = peerHandshake;
         return handshake != null && handshake.bootId() != bootId;
+    }
+
+    /** See {@link Transport#hasLocalBacklog}. */
+    boolean hasLocalBacklog() {
+        SelectionKey attachedKey = key;
+        if (attachedKey == null) {
+            return false;
+        }
+        SocketChannel socket = (SocketChannel) attachedKey.channel();
+        try {
+            return socket.socket().getInputStream().available() > 0
+                    || (outbound.getByteCount() > 0 && !TcpSendQueue.hasUndeliveredBytes(socket));
+        } catch (IOException _) {
+            // The socket is closed.
+            return false;
+        }
+    }
+
+    /** See {@link Transport#isKernelSilent}. */
+    boolean isKernelSilent(Duration duration) {
+        SelectionKey attachedKey = key;
+        return attachedKey != null && TcpSendQueue.isUnacknowledged((SocketChannel) attachedKey.channel(), duration);
     }
 
     /** Probes a peer that has been silent since the last send, and closes the connection if it stays silent. */

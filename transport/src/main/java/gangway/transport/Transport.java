@@ -166,6 +166,18 @@ public final class Transport implements AutoCloseable {
         return !isInTlsHandshake(peer) && (readNanos == null || readNanos.get() - startNanos < 0);
     }
 
+    /** Returns whether this node has yet to read bytes of {@code peer}, or to write a frame for it although the socket is empty. */
+    public boolean hasLocalBacklog(NodeAddress peer) {
+        Connection connection = connections.get(peer);
+        return connection != null && connection.hasLocalBacklog();
+    }
+
+    /** Returns whether the kernel of {@code peer} could take waiting bytes, but has acknowledged nothing for {@code duration}. */
+    public boolean isKernelSilent(NodeAddress peer, Duration duration) {
+        Connection connection = connections.get(peer);
+        return connection != null && connection.isKernelSilent(duration);
+    }
+
     /** Returns whether a connection with {@code peer} is open. After the loss of another one, that shows that its process still runs. */
     public boolean isConnected(NodeAddress peer) {
         return establishedPeers.contains(peer);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,7 @@ final class TransportTest {
         final BlockingQueue<NodeAddress> lostPeers = new LinkedBlockingQueue<>();
         final Transport transport;
         final NodeAddress address;
+        volatile Runnable onArrival = () -> {};
 
         Node(int port, Duration livenessTimeout) throws IOException {
             this(port, livenessTimeout, null);
@@ -52,6 +54,7 @@ final class TransportTest {
 
         @Override
         public void onFrame(NodeAddress sender, ByteBuffer payload, Consumer<Frame> replySender) {
+            onArrival.run();
             payloads.add(ByteBuffer.allocate(payload.remaining()).put(payload).flip());
         }
 
@@ -264,6 +267,49 @@ final class TransportTest {
 
                 assertThat(awaitKeepAliveDelay(socket)).isLessThanOrEqualTo(Duration.ofSeconds(2));
                 assertThat(sender.transport.isInTlsHandshake(peer)).isTrue();
+            }
+        }
+    }
+
+    /** The peer never reads, so its kernel first acknowledges the bytes and then closes its window. */
+    @Test
+    void treatsNoKernelOfAStalledProcessAsSilent() throws Exception {
+        try (Node sender = new Node(0, LONG_TIMEOUT);
+                ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress peer = new NodeAddress("127.0.0.1", server.getLocalPort());
+            for (int byteCount : new int[] {1, 30 << 20}) {
+                sender.transport.sendFrame(peer, Frame.copyOf(new byte[byteCount]));
+                for (int count = 0; count < 20; count++) {
+                    Thread.sleep(100);
+                    assertThat(sender.transport.isKernelSilent(peer, Duration.ofMillis(500))).isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void reportsALocalBacklogWhileTheIoThreadIsBusy() throws Exception {
+        Semaphore arrivals = new Semaphore(0);
+        Semaphore permits = new Semaphore(0);
+        try (Node sender = new Node(0, LONG_TIMEOUT);
+                Node receiver = new Node(0, LONG_TIMEOUT)) {
+            receiver.onArrival = () -> {
+                arrivals.release();
+                permits.acquireUninterruptibly();
+            };
+            try {
+                sender.transport.sendFrame(receiver.address, SMALL_FRAME);
+                arrivals.acquire();
+                sender.transport.sendFrame(receiver.address, SMALL_FRAME);
+                while (!receiver.transport.hasLocalBacklog(sender.address)) {
+                    Thread.sleep(10);
+                }
+            } finally {
+                permits.release(2);
+            }
+            arrivals.acquire();
+            while (receiver.transport.hasLocalBacklog(sender.address)) {
+                Thread.sleep(10);
             }
         }
     }

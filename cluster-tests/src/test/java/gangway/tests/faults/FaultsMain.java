@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             RackPeakCommand.class,
             RepairTrafficCommand.class,
             CongestionCommand.class,
+            StallsCommand.class,
             UpgradeFaultsCommand.class,
             CombinedFaultsCommand.class,
             ManagerChangesCommand.class,

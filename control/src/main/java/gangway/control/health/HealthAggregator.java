@@ -26,10 +26,9 @@ public final class HealthAggregator {
     /** For how long evidence counts after its latest report. */
     static final long RETENTION_MILLIS = 3_000;
 
-    /** A host counts as silent if its workers have broken links to one host in this many, or to the following number of hosts. */
-    private static final int HOSTS_PER_REQUIRED_HOST = 8;
+    /** A worker is suspected with this fraction of the links that a verdict needs. */
+    private static final int SUSPICION_DIVISOR = 3;
 
-    private static final int MAX_REQUIRED_HOST_COUNT = 6;
     private static final int MIN_SLOW_REPORT_COUNT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
@@ -37,11 +36,6 @@ public final class HealthAggregator {
 
     /** A node's latest report, and since when its reports have named each unreachable worker. */
     private record Evidence(HealthReport report, Map<Integer, Long> brokenSinceMillis, long receivedAtMillis) {}
-
-    private final FalseAlarms falseAlarms = new FalseAlarms();
-
-    /** Some single worker is often silent for a moment, which must not delay the verdict on a whole host. */
-    private final FalseAlarms hostFalseAlarms = new FalseAlarms();
 
     /** A reporter is a node of the {@link LinkGraph}. */
     private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
@@ -75,8 +69,6 @@ public final class HealthAggregator {
         evidenceByReporter.values().removeIf(evidence -> nowMillis - evidence.receivedAtMillis() > RETENTION_MILLIS);
         if (evidenceByReporter.isEmpty() || workers.isEmpty()) {
             unreachableWorkers = Set.of();
-            falseAlarms.updateVerdict(Set.of(), isAlive, nowMillis);
-            hostFalseAlarms.updateVerdict(Set.of(), isAlive, nowMillis);
             return new ClusterHealth(
                     Set.of(),
                     Set.of(),
@@ -88,27 +80,13 @@ public final class HealthAggregator {
         int maxCount = getMaxAvoidedCount(workers.size());
         int maxRackCount = FailureDomains.getExpectedRackCount(workers) > 2 ? workers.size() / 2 : 0;
         LinkGraph links = createLinkGraph(workers, isAlive, nowMillis);
-        Set<Integer> silentHostWorkers = findSilentHostWorkers(links, workers, 1);
-        Set<Integer> cover = links.findCover(
-                Math.max(maxCount, maxRackCount),
-                index -> unreachableWorkers.contains(index)
-                        ? 0
-                        : (silentHostWorkers.contains(index) ? hostFalseAlarms : falseAlarms)
-                                .getDelayMillis(nowMillis));
+        Set<Integer> cover = links.findCover(Math.max(maxCount, maxRackCount));
         boolean isRackFailure = cover.size() <= maxRackCount
                 && FailureDomains.countRacks(Iterables.transform(cover, workers::get), 2) == 1;
         // One more congested link must not return a host whose links are down to the plans.
         unreachableWorkers = cover.size() <= maxCount || isRackFailure
                 ? cover
                 : Set.copyOf(Sets.intersection(cover, unreachableWorkers));
-        falseAlarms.updateVerdict(unreachableWorkers, isAlive, nowMillis);
-        // The last worker of a dying host is no whole host any more, but its verdict has not proved wrong.
-        hostFalseAlarms.updateVerdict(
-                Sets.union(
-                        selectWholeHosts(unreachableWorkers::contains, workers),
-                        Sets.intersection(hostFalseAlarms.getWorkers(), unreachableWorkers)),
-                isAlive,
-                nowMillis);
         Multiset<Integer> slowReports = HashMultiset.create();
         evidenceByReporter
                 .values()
@@ -116,7 +94,7 @@ public final class HealthAggregator {
         Set<Integer> slowWorkers = Set.copyOf(Sets.filter(
                 slowReports.elementSet(),
                 index -> isAlive.test(index) && slowReports.count(index) >= MIN_SLOW_REPORT_COUNT));
-        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, findSilentHostWorkers(links, workers, 3), workers);
+        Set<Integer> wholeHosts = extendToHosts(unreachableWorkers, links, workers);
         Set<Integer> avoidedWorkers = wholeHosts.size() <= maxCount ? wholeHosts : unreachableWorkers;
         return new ClusterHealth(
                 avoidedWorkers,
@@ -137,33 +115,6 @@ public final class HealthAggregator {
                 .keySet());
     }
 
-    /**
-     * Returns the workers of hosts whose links to many other hosts are broken. Few do not suffice, because a starved host reports
-     * all of its peers. {@code divisor} lowers the required evidence.
-     */
-    private static Set<Integer> findSilentHostWorkers(LinkGraph links, List<Worker> workers, int divisor) {
-        int minHostCount = Math.ceilDiv(
-                Math.clamp(links.getHostCount() / HOSTS_PER_REQUIRED_HOST, 2, MAX_REQUIRED_HOST_COUNT), divisor);
-        int minLinkCount = Math.ceilDiv(links.getRequiredWeight(), divisor);
-        return selectWholeHosts(
-                index -> links.countLinks(index) >= minLinkCount && links.countPeerHosts(index) >= minHostCount,
-                workers);
-    }
-
-    /** Returns the live workers of each host that has several, all of which satisfy {@code predicate}. */
-    private static Set<Integer> selectWholeHosts(IntPredicate predicate, List<Worker> workers) {
-        return workers.stream()
-                .filter(Worker::isAlive)
-                .collect(Collectors.groupingBy(worker -> worker.identity().host()))
-                .values()
-                .stream()
-                .filter(hostWorkers -> hostWorkers.size() > 1
-                        && hostWorkers.stream().allMatch(worker -> predicate.test(worker.index())))
-                .flatMap(List::stream)
-                .map(Worker::index)
-                .collect(Collectors.toSet());
-    }
-
     private LinkGraph createLinkGraph(List<Worker> workers, IntPredicate isAlive, long nowMillis) {
         int maxLinkCount = evidenceByReporter.values().stream()
                 .mapToInt(evidence -> evidence.brokenSinceMillis().size())
@@ -178,14 +129,22 @@ public final class HealthAggregator {
         return links;
     }
 
-    /** Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. One suffices on a host of {@code suspectedWorkers}, so that no retry moves to a worker whose verdict comes a moment later. */
-    private static Set<Integer> extendToHosts(
-            Set<Integer> workerIndexes, Set<Integer> suspectedWorkers, List<Worker> workers) {
+    /**
+     * Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. One suffices if all
+     * of its neighbors are suspected, so that no retry moves to a worker whose verdict comes a moment later.
+     */
+    private static Set<Integer> extendToHosts(Set<Integer> workerIndexes, LinkGraph links, List<Worker> workers) {
         Multiset<String> hosts = HashMultiset.create(Iterables.transform(
                 workerIndexes, index -> workers.get(index).identity().host()));
+        int minLinkCount = Math.ceilDiv(links.getRequiredWeight(), SUSPICION_DIVISOR);
+        Set<String> reachableHosts = workers.stream()
+                .filter(worker -> worker.isAlive() && links.countLinks(worker.index()) < minLinkCount)
+                .map(worker -> worker.identity().host())
+                .collect(Collectors.toSet());
         return workers.stream()
                 .filter(worker -> workerIndexes.contains(worker.index())
-                        || hosts.count(worker.identity().host()) > (suspectedWorkers.contains(worker.index()) ? 0 : 1))
+                        || hosts.count(worker.identity().host())
+                                > (reachableHosts.contains(worker.identity().host()) ? 1 : 0))
                 .map(Worker::index)
                 .collect(Collectors.toSet());
     }

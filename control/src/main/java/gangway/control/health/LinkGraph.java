@@ -4,11 +4,9 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import gangway.control.catalog.Worker;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntToLongFunction;
 
 /**
  * The broken links at one instant. A node is a worker's index, or a negative number that stands for one coordinator. A lost rack
@@ -27,7 +25,6 @@ final class LinkGraph {
     private final int coordinatorCount;
 
     private final int requiredWeight;
-    private final int hostCount;
 
     /** The rank of each node's host by name. All coordinators count as one host, which is the first. */
     private final int[] hostRanks;
@@ -47,7 +44,6 @@ final class LinkGraph {
         List<String> hosts = ImmutableSortedSet.copyOf(
                         Lists.transform(workers, worker -> worker.identity().host()))
                 .asList();
-        hostCount = hosts.size();
         hostRanks = new int[coordinatorCount + workers.size()];
         for (Worker worker : workers) {
             hostRanks[coordinatorCount + worker.index()] =
@@ -72,32 +68,19 @@ final class LinkGraph {
         return requiredWeight;
     }
 
-    int getHostCount() {
-        return hostCount;
-    }
-
     int countLinks(int workerIndex) {
         return linkCounts[coordinatorCount + workerIndex];
     }
 
-    int countPeerHosts(int workerIndex) {
-        BitSet hosts = new BitSet();
-        for (int end = lastEnds[coordinatorCount + workerIndex]; end != NO_END; end = previousEndsOfNode[end]) {
-            hosts.set(hostRanks[nodesByEnd[end ^ 1]]);
-        }
-        return hosts.cardinality();
-    }
-
     /**
      * Returns few workers that explain the links: a greedy vertex cover. It stops at one worker more than {@code maxCount}. A
-     * coordinator in the cover is not returned, nor is a worker whose links are younger than its delay. They still explain those
-     * links, which would otherwise blame their other ends.
+     * coordinator in the cover is not returned. It still explains its links, which would otherwise blame their other ends.
      */
-    Set<Integer> findCover(int maxCount, IntToLongFunction delayMillisByWorker) {
+    Set<Integer> findCover(int maxCount) {
         int[] weights = new int[hostRanks.length];
         int[] reportCounts = new int[hostRanks.length];
         for (int end = 0; end < endCount; end++) {
-            weights[nodesByEnd[end]] += getWeight(end, 0);
+            weights[nodesByEnd[end]] += getWeight(end);
             reportCounts[nodesByEnd[end]] += end % 2;
         }
         boolean[] isExplained = new boolean[endCount / 2];
@@ -108,17 +91,14 @@ final class LinkGraph {
                 break;
             }
             int workerIndex = node - coordinatorCount;
-            long delayMillis = workerIndex < 0 ? 0 : delayMillisByWorker.applyAsLong(workerIndex);
-            int delayedWeight = 0;
             for (int end = lastEnds[node]; end != NO_END; end = previousEndsOfNode[end]) {
                 if (!isExplained[end / 2]) {
                     isExplained[end / 2] = true;
-                    delayedWeight += durationsMillis[end / 2] >= delayMillis ? getWeight(end, delayMillis) : 0;
-                    weights[node] -= getWeight(end, 0);
-                    weights[nodesByEnd[end ^ 1]] -= getWeight(end ^ 1, 0);
+                    weights[node] -= getWeight(end);
+                    weights[nodesByEnd[end ^ 1]] -= getWeight(end ^ 1);
                 }
             }
-            if (workerIndex >= 0 && delayedWeight >= requiredWeight) {
+            if (workerIndex >= 0) {
                 cover.add(workerIndex);
             }
         }
@@ -146,8 +126,8 @@ final class LinkGraph {
     }
 
     /** Only a coordinator suffers from its own link, and it avoids the worker by itself, so that link never suffices. */
-    private int getWeight(int end, long delayMillis) {
-        long durationMillis = durationsMillis[end / 2] - delayMillis;
+    private int getWeight(int end) {
+        long durationMillis = durationsMillis[end / 2];
         if (durationMillis >= PERSISTENCE_MILLIS && nodesByEnd[end ^ 1] >= coordinatorCount) {
             return requiredWeight;
         }

@@ -29,6 +29,9 @@ public final class LinkRateTracker {
     /** A longer time for two ticks means that this process was paused, which lowers the rate too. */
     private static final long MAX_INTERVAL_NANOS = 3 * SilenceDetector.TICK_INTERVAL.toNanos();
 
+    /** A worker that computes this much is not limited by its link, and reads acknowledgements late. */
+    private static final double MAX_CPU_FRACTION = 0.5;
+
     /** The state of the host's link. */
     public enum State {
         NORMAL,
@@ -47,10 +50,12 @@ public final class LinkRateTracker {
     /**
      * The observations of one tick. The byte counts are the totals of the host's network interfaces.
      *
+     * @param cpuNanosPerCore the total CPU time of the process, divided by the worker's cores
      * @param backlogNanos the time that the waiting pages need to leave
      */
     public record Sample(
             long clockNanos,
+            long cpuNanosPerCore,
             long sentBytes,
             long receivedBytes,
             long backlogNanos,
@@ -76,6 +81,7 @@ public final class LinkRateTracker {
         recentRates.add(bytesPerSecond);
         // The totals fall when an interface is removed.
         if (intervalNanos > MAX_INTERVAL_NANOS
+                || sample.cpuNanosPerCore() - first.cpuNanosPerCore() > MAX_CPU_FRACTION * intervalNanos
                 || byteCount <= 0
                 || bytesPerSecond > usualBytesPerSecond / MIN_RATE_RATIO) {
             return State.NORMAL;

@@ -1,18 +1,18 @@
 package gangway.control.health;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import gangway.control.protocol.Timeouts;
 import gangway.control.query.SilenceDetector;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Time is counted in ticks of {@link SilenceDetector#TICK_INTERVAL}, so that a pause of this process breaks no link.
  * The probe timeout follows the longest recent silence that ended by itself, so it is long on a cold or congested
- * cluster. See journal/worker-health.md.
+ * cluster, and is at least the {@link StallTolerance}. See journal/worker-health.md.
  */
 public final class LinkTracker {
-    /** The probe timeout of a new process, and the longest at any time. */
+    /** The probe timeout of a new process, and the longest that follows from earlier silences. */
     public static final Duration MAX_TIMEOUT = Duration.ofSeconds(3 * Timeouts.WORKER_TIMEOUT_FACTOR);
 
     static final long SILENT_TICKS_BEFORE_PROBE = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
@@ -63,6 +63,15 @@ public final class LinkTracker {
         @Nullable
         String findRemoteHost(int workerIndex);
 
+        /** Returns the remote hosts from one of whose workers a byte has arrived since the previous tick. */
+        Set<String> findHeardHosts();
+
+        /** Returns whether this node has yet to read bytes of the worker, or to write a message although the socket is empty. */
+        boolean hasLocalBacklog(int workerIndex);
+
+        /** Returns whether the worker's kernel could take waiting bytes, but has acknowledged nothing for {@code duration}. */
+        boolean isKernelSilent(int workerIndex, Duration duration);
+
         /** The future fails if the connection is lost, or after {@link #MAX_TIMEOUT}. */
         Future<?> sendProbe(int workerIndex);
     }
@@ -70,8 +79,11 @@ public final class LinkTracker {
     private static final class Link {
         long silentTicks;
 
-        /** The part of {@link #silentTicks} that follows the first probe. */
+        /** The part of {@link #silentTicks} that follows the first probe, without the ticks with a local backlog. */
         long unansweredTicks;
+
+        /** The latest of those ticks in which this node has heard other hosts, but never the worker's. */
+        long hostSilentTicks;
 
         @Nullable
         Future<?> probe;
@@ -88,6 +100,9 @@ public final class LinkTracker {
     private final Map<Integer, Long> probeTicksByWorker = new HashMap<>();
 
     private long tickCount;
+
+    /** Worker indexes are dense, so the highest one that was watched estimates the size of the cluster. */
+    private int workerCount;
 
     /** In order of creation, so that the longest silence is probed first. */
     private final Map<Integer, Link> linksByWorker = new LinkedHashMap<>();
@@ -106,6 +121,7 @@ public final class LinkTracker {
     public void watchLink(int workerIndex) {
         linksByWorker.computeIfAbsent(workerIndex, _ -> {
             probeTicksByWorker.putIfAbsent(workerIndex, Long.MIN_VALUE);
+            workerCount = Math.max(workerCount, workerIndex + 1);
             return new Link();
         });
     }
@@ -116,17 +132,8 @@ public final class LinkTracker {
 
     public void advanceTick() {
         tickCount++;
-        Set<String> heardHosts = new HashSet<>();
-        boolean hasHealthyLink = linksByWorker.entrySet().removeIf(entry -> {
-            boolean hasReceived = network.hasReceived(entry.getKey());
-            boolean isWatched = updateLink(entry.getValue(), hasReceived);
-            String host = network.findRemoteHost(entry.getKey());
-            if (hasReceived && host != null) {
-                heardHosts.add(host);
-            }
-            return !isWatched;
-        });
-        markSilentHosts(heardHosts);
+        boolean hasHealthyLink = linksByWorker.entrySet().removeIf(entry -> !updateLink(entry.getKey(), entry.getValue()));
+        markSilentHosts();
         if (hasHealthyLink) {
             timeoutTicks = Math.max((double) MIN_TIMEOUT_TICKS, TIMEOUT_DECAY_PER_TICK * timeoutTicks);
             hostTimeoutTicks =
@@ -160,49 +167,77 @@ public final class LinkTracker {
         return isWorker ? probeTicksByWorker.size() / MAX_PROBES_PER_TARGET_AND_TICK : 0;
     }
 
+    public int getWorkerCount() {
+        return workerCount;
+    }
+
     /** Returns the workers that have sent no byte for the timeout after a probe, or for {@code minTimeout} if that is longer. */
     public Set<Integer> findBrokenLinks(Duration minTimeout) {
+        return findUnansweredLinks(minTimeout, Math.max(Math.round(timeoutTicks), StallTolerance.getProcessTicks(workerCount)));
+    }
+
+    /** Like {@link #findBrokenLinks}, but without the tolerance of a process, for a reaction that discards no work. */
+    public Set<Integer> findSilentLinks(Duration minTimeout) {
+        return findUnansweredLinks(minTimeout, Math.round(timeoutTicks));
+    }
+
+    private Set<Integer> findUnansweredLinks(Duration minTimeout, long processTimeoutTicks) {
         long minTicks = SilenceDetector.countTicks(minTimeout);
         return Set.copyOf(Maps.filterValues(
                         linksByWorker,
-                        link -> link.unansweredTicks
-                                >= Math.max(minTicks, link.isHostSilent ? 1 : Math.round(timeoutTicks)))
+                        link -> link.unansweredTicks >= Math.max(minTicks, link.isHostSilent ? 1 : processTimeoutTicks))
                 .keySet());
     }
 
-    /** Returns the workers whose latest probe was late, except those that have been silent for {@link #MAX_TIMEOUT}. */
+    /** Returns the workers whose latest probe was late, except those that {@code findBrokenLinks(MAX_TIMEOUT)} returns. */
     public Set<Integer> findSlowLinks() {
-        return Set.copyOf(
-                Maps.filterValues(linksByWorker, link -> link.isSlow && link.unansweredTicks < MAX_TIMEOUT_TICKS)
-                        .keySet());
+        return Set.copyOf(Sets.difference(
+                Maps.filterValues(linksByWorker, link -> link.isSlow).keySet(), findBrokenLinks(MAX_TIMEOUT)));
     }
 
     /**
      * Congestion and collections silence single connections, so a host none of whose workers answer needs no long timeout. This
      * node must hear another host meanwhile, because it may be the one that is late.
      */
-    private void markSilentHosts(Set<String> heardHosts) {
-        ListMultimap<String, Link> linksByHost = ArrayListMultimap.create();
+    private void markSilentHosts() {
+        Supplier<Set<String>> heardHosts = Suppliers.memoize(network::findHeardHosts);
+        Map<String, Map<Integer, Link>> linksByHost = new HashMap<>();
         linksByWorker.forEach((workerIndex, link) -> {
             link.isHostSilent &= link.unansweredTicks > 0;
             String host = network.findRemoteHost(workerIndex);
-            if (host != null && !heardHosts.isEmpty() && !heardHosts.contains(host)) {
-                linksByHost.put(host, link);
+            if (host == null) {
+                return;
+            }
+            linksByHost.computeIfAbsent(host, _ -> new HashMap<>()).put(workerIndex, link);
+            if (link.unansweredTicks == 0 || heardHosts.get().contains(host)) {
+                link.hostSilentTicks = 0;
+            } else if (!heardHosts.get().isEmpty()) {
+                link.hostSilentTicks = Math.min(link.hostSilentTicks + 1, link.unansweredTicks);
             }
         });
-        for (Collection<Link> links : linksByHost.asMap().values()) {
-            long unansweredCount = links.stream()
-                    .filter(link -> link.unansweredTicks >= Math.round(hostTimeoutTicks))
-                    .count();
-            if (unansweredCount >= MIN_SILENT_HOST_LINK_COUNT
-                    && links.stream().allMatch(link -> link.silentTicks >= SILENT_TICKS_BEFORE_PROBE)) {
-                links.forEach(link -> link.isHostSilent = true);
+        for (Map<Integer, Link> links : linksByHost.values()) {
+            if (isHostSilent(links)) {
+                links.values().forEach(link -> link.isHostSilent = true);
             }
         }
     }
 
+    /** One link suffices only without TCP acknowledgements, which a kernel sends however busy the process is. */
+    private boolean isHostSilent(Map<Integer, Link> links) {
+        long minTicks = Math.max(Math.round(hostTimeoutTicks), StallTolerance.getHostTicks(workerCount));
+        if (links.size() == 1) {
+            Map.Entry<Integer, Link> only = Iterables.getOnlyElement(links.entrySet());
+            long silentTicks = only.getValue().hostSilentTicks;
+            return silentTicks >= Math.max(minTicks, MIN_TIMEOUT_TICKS)
+                    && network.isKernelSilent(only.getKey(), SilenceDetector.TICK_INTERVAL.multipliedBy(silentTicks));
+        }
+        return links.values().stream().filter(link -> link.hostSilentTicks >= minTicks).count() >= MIN_SILENT_HOST_LINK_COUNT
+                && links.values().stream().allMatch(link -> link.silentTicks >= SILENT_TICKS_BEFORE_PROBE);
+    }
+
     /** Returns whether the link still needs to be watched. */
-    private boolean updateLink(Link link, boolean hasReceived) {
+    private boolean updateLink(int workerIndex, Link link) {
+        boolean hasReceived = network.hasReceived(workerIndex);
         if (hasReceived && link.unansweredTicks < MAX_TIMEOUT_TICKS) {
             timeoutTicks = Math.clamp(2.0 * link.unansweredTicks, timeoutTicks, (double) MAX_TIMEOUT_TICKS);
             if (link.isHostSilent) {
@@ -214,7 +249,11 @@ public final class LinkTracker {
         if (link.probe == null) {
             return !hasReceived;
         }
-        link.unansweredTicks = hasReceived ? 0 : link.unansweredTicks + 1;
+        if (hasReceived) {
+            link.unansweredTicks = 0;
+        } else if (!network.hasLocalBacklog(workerIndex)) {
+            link.unansweredTicks++;
+        }
         boolean isTimely = ++link.probeAgeTicks <= MIN_TIMEOUT_TICKS;
         if (link.probe.state() == Future.State.SUCCESS
                 && (isTimely || link.probeAgeTicks < getMinProbeIntervalTicks())) {

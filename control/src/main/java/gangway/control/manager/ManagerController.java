@@ -406,6 +406,10 @@ public final class ManagerController {
             Sets.difference(updated.unreachableWorkers(), health.unreachableWorkers())
                     .forEach(workerIndex -> context.warnings.accept(
                             "avoiding " + catalog.getWorkerName(workerIndex) + ": some of its links are down"));
+            Sets.difference(health.unreachableWorkers(), updated.unreachableWorkers()).stream()
+                    .filter(workerIndex -> catalog.getWorker(workerIndex).isAlive())
+                    .forEach(workerIndex ->
+                            context.warnings.accept(catalog.getWorkerName(workerIndex) + " is reachable again"));
             Sets.difference(updated.degradedWorkers(), health.degradedWorkers())
                     .forEach(workerIndex -> context.warnings.accept("avoiding " + catalog.getWorkerName(workerIndex)
                             + ": it is slow, because " + speedMonitor.describeCause(workerIndex)));

@@ -23,8 +23,9 @@ public final class DelayTracker {
      * Takes one observation in each {@link SilenceDetector#TICK_INTERVAL}, and returns whether the attempt should be repeated.
      *
      * @param serviceNanos the query's CPU time so far, if it needs that resource
+     * @param toleranceTicks the longest wait that a healthy worker of this cluster may cause
      */
-    public boolean advanceTick(OptionalLong serviceNanos) {
+    public boolean advanceTick(OptionalLong serviceNanos, long toleranceTicks) {
         if (serviceNanos.isEmpty()) {
             tickCount = 0;
             return false;
@@ -32,6 +33,6 @@ public final class DelayTracker {
         if (tickCount++ == 0) {
             lostNanos = serviceNanos.getAsLong() / parallelism;
         }
-        return tickCount >= MIN_TICK_COUNT && tickCount * SilenceDetector.TICK_INTERVAL.toNanos() >= lostNanos;
+        return tickCount >= Math.max(MIN_TICK_COUNT, toleranceTicks) && tickCount * SilenceDetector.TICK_INTERVAL.toNanos() >= lostNanos;
     }
 }

@@ -14,8 +14,6 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 final class HealthAggregatorTest {
     /** Eight hosts with four workers each. */
@@ -98,32 +96,14 @@ final class HealthAggregatorTest {
     }
 
     @Test
-    void delaysVerdictsForSomeTimeAfterAFalseAlarm() {
-        Integer[] peers = IntStream.range(10, 30).boxed().toArray(Integer[]::new);
-        reportLinks(0, 5, peers);
-        assertThat(findUnreachableWorkers(0)).containsExactly(5);
-        reportLinks(500, 5);
+    void delaysNoVerdictAfterAFalseAlarm() {
+        reportFromPeers(0, 0);
+        assertThat(findUnreachableWorkers(0)).containsExactly(0);
+        reportFromPeers(500);
         assertThat(findUnreachableWorkers(500)).isEmpty();
 
-        reportLinks(1000, 6, peers);
-        assertThat(findUnreachableWorkers(2000)).isEmpty();
-        assertThat(findUnreachableWorkers(3000)).containsExactly(6);
-
-        reportLinks(60_000, 7, peers);
-        assertThat(findUnreachableWorkers(60_000)).containsExactly(7);
-    }
-
-    @Test
-    void delaysTheVerdictOnAHostOnlyAfterAFalseAlarmOnAHost() {
-        causeFalseAlarmOnOneWorker();
-
-        reportFromPeers(600, 4, 5, 6, 7);
-        assertThat(findUnreachableWorkers(600)).containsExactlyInAnyOrder(4, 5, 6, 7);
-        reportFromPeers(700);
-        assertThat(findUnreachableWorkers(700)).isEmpty();
-
-        reportFromPeers(800, 8, 9, 10, 11);
-        assertThat(findUnreachableWorkers(800)).isEmpty();
+        reportFromPeers(600, 5);
+        assertThat(findUnreachableWorkers(600)).containsExactly(5);
     }
 
     @Test
@@ -144,7 +124,6 @@ final class HealthAggregatorTest {
     @Test
     void blamesTwoStarvedHostsInsteadOfAHostThatBothReport() {
         workers = createWorkers(400, 8);
-        causeFalseAlarmOnOneWorker();
         Random random = new Random(1);
         for (int reporter = 0; reporter < 16; reporter++) {
             IntStream peers = IntStream.concat(IntStream.range(80, 88), random.ints(100, 16, 400));
@@ -154,45 +133,6 @@ final class HealthAggregatorTest {
         assertThat(findUnreachableWorkers(1000))
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.range(0, 16).boxed().toList());
-    }
-
-    @Test
-    void delaysTheVerdictOnAHostUnlessManyHostsReportIt() {
-        workers = createWorkers(400, 8);
-        causeFalseAlarmOnOneWorker();
-        Integer[] silentWorkers = IntStream.range(80, 88).boxed().toArray(Integer[]::new);
-
-        IntStream.range(0, 16).forEach(reporter -> reportLinks(1000, reporter, silentWorkers));
-        assertThat(findUnreachableWorkers(1000)).isEmpty();
-
-        IntStream.range(16, 48).forEach(reporter -> reportLinks(1000, reporter, silentWorkers));
-        assertThat(findUnreachableWorkers(1000)).containsExactlyInAnyOrder(silentWorkers);
-    }
-
-    @Test
-    void keepsAVerdictWhenAFalseAlarmRaisesTheDelay() {
-        reportFromPeers(0, 0, 5);
-        assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(0, 5);
-
-        reportFromPeers(500, 5);
-
-        assertThat(findUnreachableWorkers(500)).containsExactly(5);
-        assertThat(findUnreachableWorkers(600)).containsExactly(5);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"5000, true", "15000, false"})
-    void treatsAVerdictOfSecondsOnALiveWorkerAsAFalseAlarm(long durationMillis, boolean isNextVerdictDelayed) {
-        for (long nowMillis = 0; nowMillis < durationMillis; nowMillis += 1000) {
-            reportFromPeers(nowMillis, 0);
-            assertThat(findUnreachableWorkers(nowMillis)).containsExactly(0);
-        }
-        reportFromPeers(durationMillis);
-        assertThat(findUnreachableWorkers(durationMillis)).isEmpty();
-
-        reportFromPeers(durationMillis, 5);
-
-        assertThat(findUnreachableWorkers(durationMillis).isEmpty()).isEqualTo(isNextVerdictDelayed);
     }
 
     @Test
@@ -271,13 +211,6 @@ final class HealthAggregatorTest {
                         true,
                         Worker.Membership.ACTIVE))
                 .toList();
-    }
-
-    private void causeFalseAlarmOnOneWorker() {
-        reportFromPeers(0, 0);
-        assertThat(findUnreachableWorkers(0)).containsExactly(0);
-        reportFromPeers(500);
-        assertThat(findUnreachableWorkers(500)).isEmpty();
     }
 
     private List<Worker> assignRacks(IntUnaryOperator rackByWorker) {

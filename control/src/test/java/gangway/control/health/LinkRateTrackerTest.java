@@ -20,7 +20,9 @@ final class LinkRateTrackerTest {
     private long sendRate = USUAL_RATE;
     private long receiveRate = USUAL_RATE;
     private long usualRate = USUAL_RATE;
+    private long cpuPercent = 20;
     private long clockMillis;
+    private long cpuMillis;
     private long sentBytes;
     private long receivedBytes;
 
@@ -56,6 +58,12 @@ final class LinkRateTrackerTest {
     }
 
     @Test
+    void acceptsWorkerThatComputes() {
+        cpuPercent = 80;
+        assertThat(runTicks(5)).isEqualTo(State.NORMAL);
+    }
+
+    @Test
     void ignoresPauseOfItsProcess() {
         tickMillis = 900;
         assertThat(runTicks(2)).isEqualTo(State.NORMAL);
@@ -81,11 +89,12 @@ final class LinkRateTrackerTest {
         State state = State.NORMAL;
         for (int tick = 0; tick < tickCount; tick++) {
             clockMillis += tickMillis;
+            cpuMillis += cpuPercent * tickMillis / 100;
             sentBytes += sendRate * tickMillis / 1000;
             receivedBytes += receiveRate * tickMillis / 1000;
             state = tracker.addSample(
                     new LinkRateTracker.Sample(
-                            clockMillis * 1_000_000, sentBytes, receivedBytes, backlog.toNanos(), acknowledgements),
+                            clockMillis * 1_000_000, cpuMillis * 1_000_000, sentBytes, receivedBytes, backlog.toNanos(), acknowledgements),
                     usualRate);
         }
         return state;

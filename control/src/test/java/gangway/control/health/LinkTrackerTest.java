@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,8 +23,11 @@ final class LinkTrackerTest implements LinkTracker.Network {
 
     private final LinkTracker tracker = new LinkTracker(this, /* isWorker= */ true);
     private final List<Integer> probedWorkers = new ArrayList<>();
+    private final Set<Integer> knownWorkers = new HashSet<>();
     private final Set<Integer> sendingWorkers = new HashSet<>();
     private final List<CompletableFuture<Boolean>> probes = new ArrayList<>();
+    private boolean hasLocalBacklog;
+    private boolean isKernelSilent;
 
     @Test
     void sendsNoProbeOnALinkThatCarriesBytes() {
@@ -179,14 +183,106 @@ final class LinkTrackerTest implements LinkTracker.Network {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 4", "64, 10", "400, 27", "1000, 27"})
+    void toleratesALongerStallOfOneProcessInALargerCluster(int workerCount, long expectedTickCount) {
+        runTraffic();
+        startOtherTraffic(workerCount);
+
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(expectedTickCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 3", "400, 8", "1000, 12"})
+    void toleratesALongerStallOfAHostInALargerCluster(int workerCount, long expectedTickCount) {
+        startOtherTraffic(workerCount);
+        tracker.watchLink(WORKER + 1);
+
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(expectedTickCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 4", "400, 8", "1000, 12"})
+    void treatsOneLinkWithoutAcknowledgementsAsASilentHost(int workerCount, long expectedTickCount) {
+        startOtherTraffic(workerCount);
+        isKernelSilent = true;
+
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(expectedTickCount);
+    }
+
+    @Test
+    void restartsTheTimeoutOfAHostAtAByteFromAnUnwatchedWorker() {
+        startOtherTraffic(1000);
+        List.of(6, 7, 8).forEach(tracker::watchLink);
+        tracker.advanceTick();
+        tracker.forgetLink(8);
+        advanceTicks(9);
+        sendingWorkers.add(8);
+        tracker.advanceTick();
+        sendingWorkers.remove(8);
+
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(10);
+    }
+
+    @Test
+    void reportsAToleratedStallAsSlowAndSilent() {
+        runTraffic();
+        startOtherTraffic(1000);
+        tracker.watchLink(WORKER);
+        advanceTicks(LinkTracker.SILENT_TICKS_BEFORE_PROBE + LinkTracker.MIN_TIMEOUT_TICKS);
+
+        while (tracker.findBrokenLinks(Duration.ZERO).isEmpty()) {
+            assertThat(tracker.findSlowLinks()).containsExactly(WORKER);
+            assertThat(tracker.findSilentLinks(Duration.ZERO)).containsExactly(WORKER);
+            tracker.advanceTick();
+        }
+        assertThat(tracker.findSlowLinks()).isEmpty();
+    }
+
+    @Test
+    void countsNoTickInWhichThisNodeIsBehind() {
+        runTraffic();
+        startOtherTraffic(20);
+        hasLocalBacklog = true;
+        List.of(6, 7, 8).forEach(tracker::watchLink);
+        advanceTicks(100);
+        assertThat(tracker.findBrokenLinks(Duration.ZERO)).isEmpty();
+
+        hasLocalBacklog = false;
+        tracker.advanceTick();
+        assertThat(tracker.findBrokenLinks(Duration.ZERO)).containsExactlyInAnyOrder(6, 7, 8);
+    }
+
+    /** Makes the last worker of the cluster send in every tick. */
+    private void startOtherTraffic(int workerCount) {
+        sendingWorkers.add(workerCount - 1);
+        tracker.watchLink(workerCount - 1);
+    }
+
     @Override
     public boolean hasReceived(int workerIndex) {
+        knownWorkers.add(workerIndex);
         return sendingWorkers.contains(workerIndex);
     }
 
     @Override
     public String findRemoteHost(int workerIndex) {
         return "host-" + workerIndex / 3;
+    }
+
+    @Override
+    public Set<String> findHeardHosts() {
+        return sendingWorkers.stream().filter(knownWorkers::contains).map(this::findRemoteHost).collect(Collectors.toSet());
+    }
+
+    @Override
+    public boolean hasLocalBacklog(int workerIndex) {
+        return hasLocalBacklog;
+    }
+
+    @Override
+    public boolean isKernelSilent(int workerIndex, Duration duration) {
+        return isKernelSilent;
     }
 
     @Override

@@ -12,11 +12,11 @@ final class DelayTrackerTest {
     private final DelayTracker tracker = new DelayTracker(4);
 
     @ParameterizedTest
-    @CsvSource({"0, 3", "8, 10"})
-    void waitsForAsLongAsTheLostWorkWouldTake(long serviceSeconds, int expectedTickCount) {
+    @CsvSource({"0, 0, 3", "8, 0, 10", "8, 25, 25"})
+    void waitsForAsLongAsTheLostWorkWouldTake(long serviceSeconds, long toleranceTicks, int expectedTickCount) {
         long serviceNanos = Duration.ofSeconds(serviceSeconds).toNanos();
         int tickCount = 1;
-        while (!tracker.advanceTick(OptionalLong.of(serviceNanos))) {
+        while (!tracker.advanceTick(OptionalLong.of(serviceNanos), toleranceTicks)) {
             tickCount++;
         }
 
@@ -28,7 +28,7 @@ final class DelayTrackerTest {
         for (int tick = 0; tick < 100; tick++) {
             boolean needsCore = tick % DelayTracker.MIN_TICK_COUNT != 0;
 
-            assertThat(tracker.advanceTick(needsCore ? OptionalLong.of(0) : OptionalLong.empty()))
+            assertThat(tracker.advanceTick(needsCore ? OptionalLong.of(0) : OptionalLong.empty(), 0))
                     .isFalse();
         }
     }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Performs the I/O of a {@link LinkTracker}, and sends a node's evidence to the managers. Thread-safe. */
@@ -57,6 +58,25 @@ public final class LinkMonitor {
                     public @Nullable String findRemoteHost(int workerIndex) {
                         String host = getAddress(workerIndex).host();
                         return host.equals(endpoint.getLocalAddress().host()) ? null : host;
+                    }
+
+                    @Override
+                    public Set<String> findHeardHosts() {
+                        return addressesByWorker.keySet().stream()
+                                .filter(workerIndex -> isHeardSince(getAddress(workerIndex), previousTickNanos))
+                                .map(this::findRemoteHost)
+                                .filter(Objects::nonNull)
+                                .collect(Collectors.toSet());
+                    }
+
+                    @Override
+                    public boolean hasLocalBacklog(int workerIndex) {
+                        return endpoint.hasLocalBacklog(getAddress(workerIndex));
+                    }
+
+                    @Override
+                    public boolean isKernelSilent(int workerIndex, Duration duration) {
+                        return endpoint.isKernelSilent(getAddress(workerIndex), duration);
                     }
 
                     @Override
@@ -99,12 +119,22 @@ public final class LinkMonitor {
         }
     }
 
+    /** See {@link LinkTracker#findSilentLinks}. */
+    public synchronized Set<Integer> findSilentLinks(Duration minTimeout) {
+        return tracker.findSilentLinks(minTimeout);
+    }
+
+    /** Returns an estimate of the number of workers in the cluster. */
+    public synchronized int getWorkerCount() {
+        return tracker.getWorkerCount();
+    }
+
     /** Returns those of the workers that were ever watched from which bytes have arrived within the last heartbeat interval. */
     public synchronized WorkerSet findHeardWorkers() {
         long startNanos = System.nanoTime() - MILLISECONDS.toNanos(Timeouts.HEARTBEAT_INTERVAL_MILLIS);
         BitSet workerIndexes = new BitSet();
         addressesByWorker.forEach((workerIndex, address) -> workerIndexes.set(
-                workerIndex, !endpoint.isSilentSince(address, startNanos) && !endpoint.isInTlsHandshake(address)));
+                workerIndex, isHeardSince(address, startNanos)));
         return WorkerSet.copyOf(workerIndexes);
     }
 
@@ -153,6 +183,10 @@ public final class LinkMonitor {
             var _ = endpoint.request(peer, new Probe(), Probe.class, LinkTracker.MAX_TIMEOUT)
                     .thenRun(() -> sendProbes(peer, probeCount - 1));
         }
+    }
+
+    private boolean isHeardSince(NodeAddress address, long startNanos) {
+        return !endpoint.isSilentSince(address, startNanos) && !endpoint.isInTlsHandshake(address);
     }
 
     private NodeAddress getAddress(int workerIndex) {

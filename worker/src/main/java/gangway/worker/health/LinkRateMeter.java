@@ -9,6 +9,7 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.worker.WorkerController;
 import gangway.rpc.query.LinkMonitor;
 import gangway.worker.exchange.SendWindow;
+import gangway.worker.scheduler.KernelThreads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,11 +29,13 @@ public final class LinkRateMeter {
     private final SendWindow window;
     private final WorkerController controller;
     private final LinkMonitor links;
+    private final int coreCount;
 
-    public LinkRateMeter(SendWindow window, WorkerController controller, LinkMonitor links) {
+    public LinkRateMeter(SendWindow window, WorkerController controller, LinkMonitor links, int coreCount) {
         this.window = window;
         this.controller = controller;
         this.links = links;
+        this.coreCount = coreCount;
     }
 
     /** Reports a slow link to the managers, and returns whether the host has a low rate. */
@@ -54,6 +57,7 @@ public final class LinkRateMeter {
         List<List<String>> interfaces = readInterfaces(INTERFACE_COUNTERS);
         return new LinkRateTracker.Sample(
                 System.nanoTime(),
+                KernelThreads.readProcessCpuNanos() / coreCount,
                 sumField(interfaces, SENT_BYTES_INDEX),
                 sumField(interfaces, RECEIVED_BYTES_INDEX),
                 window.estimateBacklogNanos(),

@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.health.StallTolerance;
 import gangway.control.query.DelayTracker;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.WorkerGrant;
@@ -161,13 +162,14 @@ final class WorkerQuery implements QueryContext, StreamLink {
     /** Returns whether this worker asks the coordinator for another attempt. See {@link DelayTracker}. */
     boolean checkDelay(boolean hasDegradedCpu, boolean hasLowRate) {
         CpuScheduler scheduler = services.scheduler();
+        long toleranceTicks = StallTolerance.getProcessTicks(links.getWorkerCount());
         boolean isDelayedByCpu = cpuDelayTracker.advanceTick(
-                hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty());
+                hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty(), toleranceTicks);
         // The wait counts from its start, because the rate shows the cause only some ticks later.
         boolean isDelayedByLink = linkDelayTracker.advanceTick(
                 flow.hasWaitingMessages()
                         ? OptionalLong.of(scheduler.getServiceNanos(cpuAccount))
-                        : OptionalLong.empty());
+                        : OptionalLong.empty(), toleranceTicks);
         return isDelayedByCpu || (isDelayedByLink && hasLowRate);
     }
 
@@ -283,7 +285,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 links.watchLink(workerIndex, getAddress(workerIndex));
             }
         }
-        return Sets.intersection(links.findBrokenLinks(minTimeout), workerIndexes);
+        return Sets.intersection(links.findSilentLinks(minTimeout), workerIndexes);
     }
 
     @Override

@@ -132,7 +132,7 @@ public final class NodeProcess {
         return "exit status %s after: %s".formatted(process.exitValue(), lastMessage);
     }
 
-    void sendSignal(String signal) throws IOException {
+    public void sendSignal(String signal) throws IOException {
         if (isAlive()) {
             sendSignal(List.of(this), signal);
         }
