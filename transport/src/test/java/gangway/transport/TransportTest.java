@@ -281,7 +281,8 @@ final class TransportTest {
                 sender.transport.sendFrame(peer, Frame.copyOf(new byte[byteCount]));
                 for (int count = 0; count < 20; count++) {
                     Thread.sleep(100);
-                    assertThat(sender.transport.isKernelSilent(peer, Duration.ofMillis(500))).isFalse();
+                    assertThat(sender.transport.isKernelSilent(peer, Duration.ofMillis(500)))
+                            .isFalse();
                 }
             }
         }

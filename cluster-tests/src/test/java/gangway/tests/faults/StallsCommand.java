@@ -95,6 +95,8 @@ final class StallsCommand implements Callable<Integer> {
                 failedAttemptCount,
                 errorCount,
                 outcome.wrongAnswers().size());
-        return failedAttemptCount == 0 && errorCount == 0 && outcome.wrongAnswers().isEmpty();
+        return failedAttemptCount == 0
+                && errorCount == 0
+                && outcome.wrongAnswers().isEmpty();
     }
 }

@@ -132,7 +132,8 @@ public final class LinkTracker {
 
     public void advanceTick() {
         tickCount++;
-        boolean hasHealthyLink = linksByWorker.entrySet().removeIf(entry -> !updateLink(entry.getKey(), entry.getValue()));
+        boolean hasHealthyLink =
+                linksByWorker.entrySet().removeIf(entry -> !updateLink(entry.getKey(), entry.getValue()));
         markSilentHosts();
         if (hasHealthyLink) {
             timeoutTicks = Math.max((double) MIN_TIMEOUT_TICKS, TIMEOUT_DECAY_PER_TICK * timeoutTicks);
@@ -173,7 +174,8 @@ public final class LinkTracker {
 
     /** Returns the workers that have sent no byte for the timeout after a probe, or for {@code minTimeout} if that is longer. */
     public Set<Integer> findBrokenLinks(Duration minTimeout) {
-        return findUnansweredLinks(minTimeout, Math.max(Math.round(timeoutTicks), StallTolerance.getProcessTicks(workerCount)));
+        return findUnansweredLinks(
+                minTimeout, Math.max(Math.round(timeoutTicks), StallTolerance.getProcessTicks(workerCount)));
     }
 
     /** Like {@link #findBrokenLinks}, but without the tolerance of a process, for a reaction that discards no work. */
@@ -231,7 +233,10 @@ public final class LinkTracker {
             return silentTicks >= Math.max(minTicks, MIN_TIMEOUT_TICKS)
                     && network.isKernelSilent(only.getKey(), SilenceDetector.TICK_INTERVAL.multipliedBy(silentTicks));
         }
-        return links.values().stream().filter(link -> link.hostSilentTicks >= minTicks).count() >= MIN_SILENT_HOST_LINK_COUNT
+        return links.values().stream()
+                                .filter(link -> link.hostSilentTicks >= minTicks)
+                                .count()
+                        >= MIN_SILENT_HOST_LINK_COUNT
                 && links.values().stream().allMatch(link -> link.silentTicks >= SILENT_TICKS_BEFORE_PROBE);
     }
 

@@ -33,6 +33,7 @@ public final class DelayTracker {
         if (tickCount++ == 0) {
             lostNanos = serviceNanos.getAsLong() / parallelism;
         }
-        return tickCount >= Math.max(MIN_TICK_COUNT, toleranceTicks) && tickCount * SilenceDetector.TICK_INTERVAL.toNanos() >= lostNanos;
+        return tickCount >= Math.max(MIN_TICK_COUNT, toleranceTicks)
+                && tickCount * SilenceDetector.TICK_INTERVAL.toNanos() >= lostNanos;
     }
 }

@@ -94,7 +94,12 @@ final class LinkRateTrackerTest {
             receivedBytes += receiveRate * tickMillis / 1000;
             state = tracker.addSample(
                     new LinkRateTracker.Sample(
-                            clockMillis * 1_000_000, cpuMillis * 1_000_000, sentBytes, receivedBytes, backlog.toNanos(), acknowledgements),
+                            clockMillis * 1_000_000,
+                            cpuMillis * 1_000_000,
+                            sentBytes,
+                            receivedBytes,
+                            backlog.toNanos(),
+                            acknowledgements),
                     usualRate);
         }
         return state;

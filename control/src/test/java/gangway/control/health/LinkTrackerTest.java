@@ -272,7 +272,10 @@ final class LinkTrackerTest implements LinkTracker.Network {
 
     @Override
     public Set<String> findHeardHosts() {
-        return sendingWorkers.stream().filter(knownWorkers::contains).map(this::findRemoteHost).collect(Collectors.toSet());
+        return sendingWorkers.stream()
+                .filter(knownWorkers::contains)
+                .map(this::findRemoteHost)
+                .collect(Collectors.toSet());
     }
 
     @Override

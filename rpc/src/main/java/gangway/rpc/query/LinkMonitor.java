@@ -133,8 +133,8 @@ public final class LinkMonitor {
     public synchronized WorkerSet findHeardWorkers() {
         long startNanos = System.nanoTime() - MILLISECONDS.toNanos(Timeouts.HEARTBEAT_INTERVAL_MILLIS);
         BitSet workerIndexes = new BitSet();
-        addressesByWorker.forEach((workerIndex, address) -> workerIndexes.set(
-                workerIndex, isHeardSince(address, startNanos)));
+        addressesByWorker.forEach(
+                (workerIndex, address) -> workerIndexes.set(workerIndex, isHeardSince(address, startNanos)));
         return WorkerSet.copyOf(workerIndexes);
     }
 

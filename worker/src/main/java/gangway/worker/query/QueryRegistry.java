@@ -98,7 +98,8 @@ public final class QueryRegistry {
         this.managers = managers;
         this.links = links;
         this.speedMeter = speedMeter;
-        linkRateMeter = new LinkRateMeter(services.sendWindow(), controller, links, services.scheduler().getCoreCount());
+        linkRateMeter = new LinkRateMeter(
+                services.sendWindow(), controller, links, services.scheduler().getCoreCount());
         this.controller = controller;
         this.services = services;
         this.threads = threads;

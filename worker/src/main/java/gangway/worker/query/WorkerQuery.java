@@ -164,12 +164,14 @@ final class WorkerQuery implements QueryContext, StreamLink {
         CpuScheduler scheduler = services.scheduler();
         long toleranceTicks = StallTolerance.getProcessTicks(links.getWorkerCount());
         boolean isDelayedByCpu = cpuDelayTracker.advanceTick(
-                hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty(), toleranceTicks);
+                hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty(),
+                toleranceTicks);
         // The wait counts from its start, because the rate shows the cause only some ticks later.
         boolean isDelayedByLink = linkDelayTracker.advanceTick(
                 flow.hasWaitingMessages()
                         ? OptionalLong.of(scheduler.getServiceNanos(cpuAccount))
-                        : OptionalLong.empty(), toleranceTicks);
+                        : OptionalLong.empty(),
+                toleranceTicks);
         return isDelayedByCpu || (isDelayedByLink && hasLowRate);
     }
 
