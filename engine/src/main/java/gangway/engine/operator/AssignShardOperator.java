@@ -12,15 +12,20 @@ import gangway.plan.catalog.HotKeyMap;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ShardRule;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Appends the shard into which each row is to be inserted. */
 public final class AssignShardOperator extends StreamingOperator {
+    /** A parallel driver keeps its rows in the first shard up to this count divided by the shards', so a small result stays there. */
+    private static final int FIRST_SHARD_ROW_COUNT = 1 << 15;
+
     private final ShardRule rule;
     private final KeyHasher hasher;
     private final KeyHasher spreadHasher;
     private long[] shards = {};
     private int runIndex;
     private long runRowCount;
+    private boolean isInFirstRun = true;
 
     public AssignShardOperator(PlanNode.AssignShard node, Operator downstream) {
         super(downstream);
@@ -46,10 +51,19 @@ public final class AssignShardOperator extends StreamingOperator {
                 }
             }
             case ShardRule.RoundRobin roundRobin -> {
+                int shardCount = roundRobin.shards().size();
+                if (isInFirstRun
+                        && roundRobin.isParallel()
+                        && runRowCount + rowCount
+                                >= Math.min(roundRobin.runRowCount(), FIRST_SHARD_ROW_COUNT / shardCount)) {
+                    isInFirstRun = false;
+                    runIndex = ThreadLocalRandom.current().nextInt(shardCount);
+                    runRowCount = 0;
+                }
                 Arrays.fill(shards, 0, rowCount, roundRobin.shards().get(runIndex));
                 runRowCount += rowCount;
                 if (runRowCount >= roundRobin.runRowCount()) {
-                    runIndex = (runIndex + 1) % roundRobin.shards().size();
+                    runIndex = (runIndex + 1) % shardCount;
                     runRowCount = 0;
                 }
             }

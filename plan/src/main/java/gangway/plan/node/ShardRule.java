@@ -1,5 +1,6 @@
 package gangway.plan.node;
 
+import gangway.columnar.Batch;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.HotKeyMap;
 import gangway.plan.catalog.TableDefinition;
@@ -34,5 +35,13 @@ public sealed interface ShardRule {
      * Each driver assigns whole batches to one of {@code shards}, starting with the first, and moves on cyclically
      * whenever it has assigned at least {@code runRowCount} rows to it.
      */
-    record RoundRobin(List<Integer> shards, int runRowCount) implements ShardRule {}
+    record RoundRobin(List<Integer> shards, int runRowCount) implements ShardRule {
+        /**
+         * Returns whether the rule is for parallel drivers. Each of those leaves the first shard after a few rows, for a random one.
+         * Otherwise all would send to the same writer at once, and short inputs would never reach the later shards.
+         */
+        public boolean isParallel() {
+            return runRowCount <= Batch.MAX_ROW_COUNT;
+        }
+    }
 }
