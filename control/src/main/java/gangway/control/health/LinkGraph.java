@@ -17,7 +17,10 @@ final class LinkGraph {
     static final long PERSISTENCE_MILLIS = 4_000;
 
     /** Packet loss silences a few links of many workers for a second or two. An outage silences many links of one. */
-    private static final int MAX_REQUIRED_LINK_COUNT = 12;
+    private static final int REQUIRED_LINK_COUNT = 12;
+
+    /** A host whose network is starved of CPU time still reaches most of its peers, but in a large cluster it misses dozens. */
+    private static final int WORKERS_PER_REQUIRED_LINK = 8;
 
     private static final int NO_END = -1;
 
@@ -40,7 +43,7 @@ final class LinkGraph {
 
     LinkGraph(List<Worker> workers, int coordinatorCount, int maxLinkCount) {
         this.coordinatorCount = coordinatorCount;
-        requiredWeight = Math.clamp(workers.size() / 2, 2, MAX_REQUIRED_LINK_COUNT);
+        requiredWeight = Math.max(Math.clamp(workers.size() / 2, 2, REQUIRED_LINK_COUNT), workers.size() / WORKERS_PER_REQUIRED_LINK);
         List<String> hosts = ImmutableSortedSet.copyOf(
                         Lists.transform(workers, worker -> worker.identity().host()))
                 .asList();

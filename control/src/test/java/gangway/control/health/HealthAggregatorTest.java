@@ -96,6 +96,17 @@ final class HealthAggregatorTest {
     }
 
     @Test
+    void requiresBrokenLinksToAnEighthOfALargeCluster() {
+        workers = createWorkers(400, 8);
+        IntStream.range(100, 149).forEach(reporter -> reportLinks(0, reporter, 5));
+        reportLinks(0, 9, IntStream.range(200, 248).boxed().toArray(Integer[]::new));
+        assertThat(findUnreachableWorkers(0)).isEmpty();
+
+        reportLinks(0, 149, 5);
+        assertThat(findUnreachableWorkers(0)).containsExactly(5);
+    }
+
+    @Test
     void delaysNoVerdictAfterAFalseAlarm() {
         reportFromPeers(0, 0);
         assertThat(findUnreachableWorkers(0)).containsExactly(0);
