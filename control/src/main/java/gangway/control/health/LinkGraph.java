@@ -43,7 +43,8 @@ final class LinkGraph {
 
     LinkGraph(List<Worker> workers, int coordinatorCount, int maxLinkCount) {
         this.coordinatorCount = coordinatorCount;
-        requiredWeight = Math.max(Math.clamp(workers.size() / 2, 2, REQUIRED_LINK_COUNT), workers.size() / WORKERS_PER_REQUIRED_LINK);
+        requiredWeight = Math.max(
+                Math.clamp(workers.size() / 2, 2, REQUIRED_LINK_COUNT), workers.size() / WORKERS_PER_REQUIRED_LINK);
         List<String> hosts = ImmutableSortedSet.copyOf(
                         Lists.transform(workers, worker -> worker.identity().host()))
                 .asList();
