@@ -123,32 +123,18 @@ public record ViewDefinition(
     }
 
     public ViewDefinition addWeakDependency(QualifiedName dependency) {
-        return new ViewDefinition(
-                id,
-                name,
-                columns,
-                querySql,
-                searchPath,
+        return withDependencyLists(
                 appendElement(dependencies, dependency),
                 appendElement(originalNames, dependency),
-                appendElement(originalColumnNames, WEAK_COLUMN_NAMES),
-                materialization,
-                function);
+                appendElement(originalColumnNames, WEAK_COLUMN_NAMES));
     }
 
     public ViewDefinition removeWeakDependency(QualifiedName dependency) {
         int index = dependencies.indexOf(dependency);
-        return new ViewDefinition(
-                id,
-                name,
-                columns,
-                querySql,
-                searchPath,
+        return withDependencyLists(
                 removeElement(dependencies, index),
                 removeElement(originalNames, index),
-                removeElement(originalColumnNames, index),
-                materialization,
-                function);
+                removeElement(originalColumnNames, index));
     }
 
     private static <T> List<T> appendElement(List<T> list, T element) {
@@ -189,23 +175,42 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withColumns(List<ColumnDefinition> newColumns) {
-        return new ViewDefinition(
-                id,
-                name,
-                newColumns,
-                querySql,
-                searchPath,
-                dependencies,
-                originalNames,
-                originalColumnNames,
-                materialization,
-                function);
+        return withQuery(newColumns, querySql);
     }
 
     public ViewDefinition withId(long newId) {
+        return withIdentity(newId, name);
+    }
+
+    public ViewDefinition withMaterialization(Materialization newMaterialization) {
+        return withKind(newMaterialization, function);
+    }
+
+    public ViewDefinition withFunction(FunctionHeader newFunction) {
+        return withKind(materialization, newFunction);
+    }
+
+    /** The keys of {@code columnNamesByDependency} become both the current and the original names. */
+    public ViewDefinition withDependencies(Map<QualifiedName, Map<Integer, String>> columnNamesByDependency) {
+        List<QualifiedName> names = List.copyOf(columnNamesByDependency.keySet());
+        return withDependencyLists(names, names, List.copyOf(columnNamesByDependency.values()));
+    }
+
+    public ViewDefinition withQuerySql(String newQuerySql) {
+        return withQuery(columns, newQuerySql);
+    }
+
+    /** Returns this view after a relation, which may be the view itself, is renamed. */
+    public ViewDefinition applyRename(QualifiedName oldName, QualifiedName newName) {
+        UnaryOperator<QualifiedName> rename = candidate -> candidate.equals(oldName) ? newName : candidate;
+        return withIdentity(id, rename.apply(name))
+                .withDependencyLists(dependencies.stream().map(rename).toList(), originalNames, originalColumnNames);
+    }
+
+    private ViewDefinition withIdentity(long newId, QualifiedName newName) {
         return new ViewDefinition(
                 newId,
-                name,
+                newName,
                 columns,
                 querySql,
                 searchPath,
@@ -216,7 +221,39 @@ public record ViewDefinition(
                 function);
     }
 
-    public ViewDefinition withMaterialization(Materialization newMaterialization) {
+    private ViewDefinition withQuery(List<ColumnDefinition> newColumns, String newQuerySql) {
+        return new ViewDefinition(
+                id,
+                name,
+                newColumns,
+                newQuerySql,
+                searchPath,
+                dependencies,
+                originalNames,
+                originalColumnNames,
+                materialization,
+                function);
+    }
+
+    private ViewDefinition withDependencyLists(
+            List<QualifiedName> newDependencies,
+            List<QualifiedName> newOriginalNames,
+            List<Map<Integer, String>> newOriginalColumnNames) {
+        return new ViewDefinition(
+                id,
+                name,
+                columns,
+                querySql,
+                searchPath,
+                newDependencies,
+                newOriginalNames,
+                newOriginalColumnNames,
+                materialization,
+                function);
+    }
+
+    private ViewDefinition withKind(
+            @Nullable Materialization newMaterialization, @Nullable FunctionHeader newFunction) {
         return new ViewDefinition(
                 id,
                 name,
@@ -227,66 +264,6 @@ public record ViewDefinition(
                 originalNames,
                 originalColumnNames,
                 newMaterialization,
-                function);
-    }
-
-    public ViewDefinition withFunction(FunctionHeader newFunction) {
-        return new ViewDefinition(
-                id,
-                name,
-                columns,
-                querySql,
-                searchPath,
-                dependencies,
-                originalNames,
-                originalColumnNames,
-                materialization,
                 newFunction);
-    }
-
-    /** The keys of {@code columnNamesByDependency} become both the current and the original names. */
-    public ViewDefinition withDependencies(Map<QualifiedName, Map<Integer, String>> columnNamesByDependency) {
-        List<QualifiedName> names = List.copyOf(columnNamesByDependency.keySet());
-        return new ViewDefinition(
-                id,
-                name,
-                columns,
-                querySql,
-                searchPath,
-                names,
-                names,
-                List.copyOf(columnNamesByDependency.values()),
-                materialization,
-                function);
-    }
-
-    public ViewDefinition withQuerySql(String newQuerySql) {
-        return new ViewDefinition(
-                id,
-                name,
-                columns,
-                newQuerySql,
-                searchPath,
-                dependencies,
-                originalNames,
-                originalColumnNames,
-                materialization,
-                function);
-    }
-
-    /** Returns this view after a relation, which may be the view itself, is renamed. */
-    public ViewDefinition applyRename(QualifiedName oldName, QualifiedName newName) {
-        UnaryOperator<QualifiedName> rename = candidate -> candidate.equals(oldName) ? newName : candidate;
-        return new ViewDefinition(
-                id,
-                rename.apply(name),
-                columns,
-                querySql,
-                searchPath,
-                dependencies.stream().map(rename).toList(),
-                originalNames,
-                originalColumnNames,
-                materialization,
-                function);
     }
 }
