@@ -1,4 +1,4 @@
-# NE5: the asterisk of a function has the present column order in a snapshot (open)
+# NE5: the asterisk of a function had the present column order in a snapshot
 
 ## Found by
 
@@ -14,15 +14,17 @@ The body is analyzed at each call, and its asterisk has the present columns. The
 
 ## Fix
 
-None.
+A function's binding time now follows its text and columns. If it precedes the past time, or the table then still had the past columns (`PastTables.isWrittenFor`), the
+asterisk has the past columns. Otherwise it has the present ones, as for `SETOF table`. A view or callee in the body has its present order, and a function of 0.6.0 has no time.
+For those, a body of only asterisks is matched to the declared columns by name.
 
 ## Options that failed
 
-Rejected on paper: the past order breaks each function that was created after the change, in the same way. A fix must know which order the function was written for.
+On paper: the past order for every function breaks those that were created after the change. Names alone miss a function that declares its own.
 
 ## Test
 
-`PastDefinitionTest.keepsTheColumnOrderOfAFunctionsAsterisk` is expected to fail.
+`PastDefinitionTest.keepsTheColumnOrderOfAFunctionsAsterisk` and `functionReadsASnapshotWithTheColumnsForWhichItWasWritten`.
 
 ## Cost
 

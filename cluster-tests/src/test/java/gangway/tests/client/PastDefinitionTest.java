@@ -156,9 +156,6 @@ class PastDefinitionTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "NE5: the asterisk of a function has the present column order",
-            withExceptions = AssertionError.class)
     void keepsTheColumnOrderOfAFunctionsAsterisk() throws SQLException {
         client.execute(
                 "CREATE TABLE journal AS SELECT 1 AS id, 10 AS debit, 20 AS credit",
@@ -169,6 +166,31 @@ class PastDefinitionTest extends ClientTestBase {
                 "SET gangway.snapshot = ordered");
 
         client.assertRows("SELECT debit, credit FROM list_journal()", "10|20");
+    }
+
+    @Test
+    void functionReadsASnapshotWithTheColumnsForWhichItWasWritten() throws SQLException {
+        String createSql = "CREATE OR REPLACE FUNCTION %s() RETURNS TABLE (%s) LANGUAGE sql AS '%s'";
+        String oldColumns = "d int, c int";
+        client.execute(
+                "CREATE TABLE transfers AS SELECT 10 AS debit, 20 AS credit",
+                createSql.formatted("list_early", oldColumns, "TABLE transfers UNION ALL TABLE transfers LIMIT 1"),
+                createSql.formatted("list_replaced", oldColumns, "TABLE transfers"),
+                "CREATE FUNCTION list_rows() RETURNS SETOF transfers LANGUAGE sql AS 'TABLE transfers'",
+                createSql.formatted("list_nested", "debit int, credit int", "SELECT * FROM list_rows()"),
+                "CREATE SNAPSHOT transferred FOR TABLE transfers",
+                createSql.formatted("list_between", oldColumns, "TABLE transfers"),
+                "ALTER TABLE transfers DROP debit",
+                "ALTER TABLE transfers ADD debit int",
+                createSql.formatted("list_late", "c int, d int", "TABLE transfers"),
+                createSql.formatted("list_replaced", oldColumns, "SELECT y, x FROM transfers AS p (x, y)"),
+                "SET gangway.snapshot = transferred");
+
+        for (String name : List.of("list_early", "list_between", "list_late", "list_replaced")) {
+            client.assertRows("SELECT '%s', d, c FROM %s()".formatted(name, name), name + "|10|20");
+        }
+        client.assertRows("SELECT debit, credit FROM list_rows()", "10|20");
+        client.assertRows("SELECT debit, credit FROM list_nested()", "10|20");
     }
 
     @Test

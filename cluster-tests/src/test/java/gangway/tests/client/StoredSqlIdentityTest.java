@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -198,7 +199,6 @@ final class StoredSqlIdentityTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("MD2")
     void functionOfClusterVersion1DoesNotReturnTheSuccessorOfALastColumn() throws SQLException {
         analyst.execute("CREATE TABLE shared.invoices AS SELECT 1 AS id, 19 AS tax");
         importOldFunction("list_invoices", "SELECT * FROM invoices", FunctionHeader.Result.TABLE, "id", "tax");
@@ -209,6 +209,51 @@ final class StoredSqlIdentityTest extends ClientTestBase {
         assertThat(analyst.startStatement("SELECT tax FROM shared.list_invoices()")
                         .join())
                 .isIn("42703", "55000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "TABLE fees UNION ALL TABLE fees | DROP tax, ADD gross int",
+                "SELECT * FROM (TABLE fees) f ORDER BY 1 | DROP tax, ADD gross int",
+                "SELECT id, tax + tax FROM fees | ALTER tax TYPE numeric(5, 2)"
+            })
+    void functionOfClusterVersion1RefusesAChangedTable(String body, String change) throws SQLException {
+        analyst.execute("CREATE TABLE shared.fees AS SELECT 1 AS id, 19 AS tax");
+        importOldFunction("list_fees", body, FunctionHeader.Result.TABLE, "id", "tax");
+
+        analyst.execute("ALTER TABLE shared.fees " + change);
+
+        analyst.assertError("55000", "SELECT tax FROM shared.list_fees()");
+    }
+
+    @Test
+    void functionOfClusterVersion1KeepsItsOwnColumnNames() throws SQLException {
+        analyst.execute("CREATE TABLE shared.fees AS SELECT 1 AS id, 19 AS tax");
+        importOldFunction("list_fees", "TABLE fees", FunctionHeader.Result.TABLE, "id", "fee");
+        importOldFunction("list_halves", "SELECT id, tax * 0.5 FROM fees", FunctionHeader.Result.TABLE, "id", "tax");
+
+        analyst.assertRows("SELECT fee, tax FROM shared.list_fees(), shared.list_halves()", "19|10");
+    }
+
+    @Test
+    void definitionsOfClusterVersion1FindASequenceByTheirOwnPath() throws SQLException {
+        analyst.execute(
+                "CREATE TABLE shared.bills (id int GENERATED ALWAYS AS IDENTITY (START 100))",
+                "CREATE TABLE bills (id serial)");
+        String sql = "SELECT nextval('bills_id_seq')::int";
+        importOldFunction("take_id", sql, FunctionHeader.Result.VALUE, "take_id");
+        importDefinition(new ViewDefinition(
+                1,
+                new QualifiedName("shared", "next_ids"),
+                List.of(new ColumnDefinition(0, "id", DataType.INTEGER, true)),
+                sql,
+                List.of("shared"),
+                List.of()));
+
+        analyst.assertRows("SELECT shared.take_id()", "100");
+        analyst.assertRows("TABLE shared.next_ids", "101");
     }
 
     @Test
@@ -270,10 +315,14 @@ final class StoredSqlIdentityTest extends ClientTestBase {
                         1, new QualifiedName("shared", name + "()"), columns, sql, List.of("shared"), List.of())
                 .withFunction(
                         new FunctionHeader(List.of(), result, false, false, FunctionHeader.Volatility.VOLATILE, null));
+        importDefinition(function);
+    }
+
+    private void importDefinition(ViewDefinition definition) throws SQLException {
         BackupManifest manifest = new BackupManifest(
                 Map.of(),
                 List.of(),
-                List.of(new View(function, new ObjectAttributes("finance", Map.of(), Map.of()))),
+                List.of(new View(definition, new ObjectAttributes("finance", Map.of(), Map.of()))),
                 List.of(),
                 List.of(),
                 List.of(),

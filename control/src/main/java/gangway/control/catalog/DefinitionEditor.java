@@ -143,8 +143,14 @@ final class DefinitionEditor {
         }
         checkDependencies(definition);
         renameRelation(view.definition().name(), definition.name(), definition.id());
+        // The names of a function's string body have no binding, so its time is that of its text and columns.
+        boolean hasNewBody = definition.function() != null
+                && !(definition.function().binding() != null
+                        && definition.function().binding().hasReturnBody())
+                && !(definition.querySql().equals(view.definition().querySql())
+                        && definition.columns().equals(view.definition().columns()));
         draft.putView(
-                definition.hasSameBindings(view.definition())
+                definition.hasSameBindings(view.definition()) && !hasNewBody
                         ? view.withDefinition(definition)
                         : new View(definition, view.attributes(), getBindingMicros()));
     }

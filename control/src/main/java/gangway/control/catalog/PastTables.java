@@ -147,7 +147,23 @@ public final class PastTables {
         return new BoundPastTable(
                 PastTable.create(new TableDefinition(last.id(), name, columns, distribution), timeMicros),
                 pastName,
-                named == null ? Map.of() : names.mapColumns(named, namedHistory, columns));
+                named == null ? Map.of() : names.mapColumns(named, namedHistory, columns),
+                /* hasReaderColumns= */ false);
+    }
+
+    /** Returns whether {@code function} existed at the time of {@code past}, or was defined while the table still had those columns. */
+    public static boolean isWrittenFor(Catalog catalog, View function, PastTable past) {
+        long definitionMicros = function.bindingMicros();
+        if (definitionMicros <= past.timeMicros()) {
+            return definitionMicros != 0;
+        }
+        Version version = findEpochVersion(catalog, past.tableId(), definitionMicros);
+        return version != null
+                && version.table().definition().columns().stream()
+                        .map(ColumnDefinition::id)
+                        .filter(columnId -> version.epoch().hasColumnAt(columnId, definitionMicros))
+                        .toList()
+                        .equals(Lists.transform(past.definition().columns(), ColumnDefinition::id));
     }
 
     /** Returns {@code catalog} with a table for each of {@code pastTables}, whose files are those of the committed {@code source}. */

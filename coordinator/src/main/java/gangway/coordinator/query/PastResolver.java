@@ -32,6 +32,7 @@ import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
+import gangway.sql.analysis.StoredFunctions;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -92,10 +93,14 @@ public record PastResolver(
     public @Nullable BoundPastTable findPastTable(
             QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {
         try {
-            return resolvePastTable(
-                    name,
-                    point,
-                    reader == null ? null : view.getCatalog().views().get(reader.id()));
+            View stored = reader == null ? null : view.getCatalog().views().get(reader.id());
+            if (stored == null || !StoredFunctions.hasStringBody(stored.definition())) {
+                return resolvePastTable(name, point, stored);
+            }
+            BoundPastTable past = resolvePastTable(name, point, null);
+            return past != null && PastTables.isWrittenFor(view.getCatalog(), stored, past.table())
+                    ? past.withReaderColumns()
+                    : past;
         } catch (SqlException exception) {
             // The denial ends the analysis, which would have listed the table.
             if (exception.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {

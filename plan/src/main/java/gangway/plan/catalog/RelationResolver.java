@@ -35,7 +35,7 @@ public interface RelationResolver {
     /**
      * Returns the table that {@code name} means at {@code point}, or null if the statement reads {@link #findRelation} instead.
      *
-     * @param reader the view that has {@code name} among its dependencies, or null if the statement has the name
+     * @param reader the view that has {@code name} among its dependencies, the function that has it in its string body, or null if the statement has the name
      */
     default @Nullable BoundPastTable findPastTable(
             QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {

@@ -49,6 +49,13 @@ final class AnalysisContext {
     /** The ids of the SQL functions whose queries are being bound. */
     final Deque<Long> functionStack = new ArrayDeque<>();
 
+    /** The innermost function that is being analyzed, if it has a string body and declares its result columns. */
+    @Nullable
+    ViewDefinition stringFunction;
+
+    /** The past tables that functions have read with the columns for which they were written. */
+    int matchedPastTableCount;
+
     /** Lists the overloads of a SQL function. A default or a constraint can call none. */
     Function<QualifiedName, List<ViewDefinition>> functions = _ -> List.of();
 
@@ -101,6 +108,12 @@ final class AnalysisContext {
         functions = resolver::listFunctions;
         pathResolver = resolver::resolveSearchPath;
         searchPath = statementPath;
+    }
+
+    /** Returns the point at which the current text reads its tables, or null for the present. */
+    @Nullable
+    ReadPoint findReadPoint() {
+        return viewPoint != null || pastRelations == null ? viewPoint : pastRelations.findDefaultPoint();
     }
 
     /** Returns a new id for a volatile call or a subquery. */

@@ -12,6 +12,7 @@ import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.bound.BoundExpression.NullIf;
 import gangway.sql.bound.BoundExpression.SetReturningCall;
 import gangway.sql.syntax.SqlExpression;
@@ -195,7 +196,12 @@ final class CallAnalyzer {
                         builtIn,
                         /* isInCalledFunction= */ context.viewDepth == 0 && !context.functionStack.isEmpty());
             }
-            return assignId(expressions.applyPathSetting(name, resolved), call);
+            ViewDefinition view = scope.view();
+            return assignId(
+                    view != null && PathFunctions.hasUnqualifiedSequence(name, resolved)
+                            ? PathFunctions.replaceCall(name, resolved, view.searchPath())
+                            : expressions.applyPathSetting(name, resolved),
+                    call);
         } catch (SqlException exception) {
             if (exception.getState() == SqlState.UNDEFINED_FUNCTION) {
                 FunctionCallAnalyzer functions = new FunctionCallAnalyzer(context, scope, call);

@@ -179,6 +179,11 @@ public final class FunctionBodyAnalyzer {
         context.functionStack.push(function.id());
         List<String> outerSetting = context.pathSetting;
         context.pathSetting = pathSetting;
+        ViewDefinition outerFunction = context.stringFunction;
+        context.stringFunction =
+                hasReturnBody || StoredFunctions.findResultRelation(function, context.relations) != null
+                        ? null
+                        : function;
         try {
             if (hasReturnBody && context.checkedFunctionIds.add(function.id())) {
                 StoredLiterals.requireFixedValues(function, context);
@@ -189,6 +194,7 @@ public final class FunctionBodyAnalyzer {
                     exception.getError().withPosition(0).withContext("SQL function " + function.name()), exception);
         } finally {
             context.pathSetting = outerSetting;
+            context.stringFunction = outerFunction;
             context.functionStack.pop();
         }
     }
@@ -202,6 +208,7 @@ public final class FunctionBodyAnalyzer {
                 || !(SqlParser.parseStatement(function.querySql()) instanceof Query syntax)) {
             throw SqlException.createUnsupported("a function whose body is not one query");
         }
+        int matchedPastTableCount = context.matchedPastTableCount;
         AnalyzedQuery query = new QueryAnalyzer(context).analyzeTypedQuery(syntax, outerScope);
         query.fields().forEach(field -> CompositeValue.rejectNode(field.value()));
         if (query.fields().size() != function.columns().size()) {
@@ -214,7 +221,13 @@ public final class FunctionBodyAnalyzer {
             BoundTrees.visitQuery(query.query(), DroppedColumn::rejectNode, _ -> {});
         }
         if (StoredFunctions.findResultRelation(function, context.relations) == null) {
-            StoredFunctions.requireUnchangedColumns(function, syntax, query.fields());
+            // A view or a callee has its present column order, and a function of cluster version 1 has no time of
+            // definition.
+            if (context.findReadPoint() != null && context.matchedPastTableCount == matchedPastTableCount) {
+                query = new AnalyzedQuery(
+                        query.query(), StoredFunctions.matchAsteriskByName(function, syntax, query.fields()));
+            }
+            StoredFunctions.requireUnchangedColumns(function, syntax, query.fields(), context.readRelations);
         }
         return query;
     }

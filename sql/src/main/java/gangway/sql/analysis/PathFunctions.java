@@ -16,6 +16,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.sql.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a function's {@code SET search_path} to the built-in functions that would read the session's path when they run. */
@@ -59,6 +60,14 @@ final class PathFunctions {
                 qualifyArgument(call, call.arguments().size() - 3, path);
             default -> call;
         };
+    }
+
+    /** Returns whether {@code value}, a call of {@code name}, has a sequence name without a schema, as release 0.6.0 stored it. */
+    static boolean hasUnqualifiedSequence(String name, Expression value) {
+        return Set.of("nextval", "currval", "setval").contains(name)
+                && value instanceof Call call
+                && call.arguments().getFirst() instanceof Constant(String sequenceName, DataType _)
+                && sequenceName.matches(UNQUALIFIED_NAME);
     }
 
     /** Prefixes the argument at {@code index} with the first schema of {@code path} that has its relation or sequence. */

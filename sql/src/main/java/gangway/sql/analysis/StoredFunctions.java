@@ -19,6 +19,7 @@ import gangway.sql.syntax.Query;
 import gangway.sql.syntax.QueryBody;
 import gangway.sql.syntax.SqlExpression;
 import gangway.sql.syntax.SqlParser;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,10 @@ public final class StoredFunctions {
         } catch (SqlException _) {
             return false;
         }
+    }
+
+    public static boolean hasStringBody(ViewDefinition definition) {
+        return definition.function() != null && !hasReturnBody(definition);
     }
 
     /** Returns the schemas of the function's {@code SET search_path}, or null if it keeps the path of its caller. */
@@ -80,26 +85,67 @@ public final class StoredFunctions {
                 .toList();
     }
 
+    /** Returns {@code fields} in the declared order, if {@code query} selects only asterisks and they have the declared names. */
+    static List<Field> matchAsteriskByName(ViewDefinition function, Query query, List<Field> fields) {
+        List<String> names = Lists.transform(fields, Field::name);
+        List<Integer> indexes = function.columns().stream()
+                .map(column -> names.indexOf(column.name()))
+                .filter(index -> index >= 0)
+                .distinct()
+                .toList();
+        return indexes.size() == fields.size() && hasOnlyStars(query)
+                ? indexes.stream().map(fields::get).toList()
+                : fields;
+    }
+
+    private static boolean hasOnlyStars(QueryBody query) {
+        List<SqlExpression> items = listItems(query);
+        return !items.isEmpty() && items.stream().allMatch(SqlExpression.Star.class::isInstance);
+    }
+
+    /** Returns the select list that names the columns of {@code body}. */
+    private static List<SqlExpression> listItems(QueryBody body) {
+        return switch (body) {
+            case Query query -> listItems(query.body());
+            case QueryBody.SetOperation operation ->
+                listItems(operation.inputs().getFirst());
+            case QueryBody.Select select -> Lists.transform(select.items(), QueryBody.SelectItem::expression);
+            case QueryBody.ValuesList _ -> List.of();
+        };
+    }
+
     /**
      * Throws 55000 if {@code function} seems to return the columns that a table once had. Without a dependency, {@code SETOF table} is
-     * stored as {@code TABLE (...)}. The evidence is a query that only lists columns, of which one has moved or would be rounded.
+     * stored as {@code TABLE (...)}. The evidence is a column of that table which has moved, has been replaced or would be rounded.
+     *
+     * @param readRelations includes the tables that {@code query} reads
      */
-    static void requireUnchangedColumns(ViewDefinition function, Query query, List<Field> fields) {
+    static void requireUnchangedColumns(
+            ViewDefinition function, Query query, List<Field> fields, Collection<Relation> readRelations) {
         FunctionHeader header = requireNonNull(function.function());
         if (header.result() != FunctionHeader.Result.TABLE
-                || (header.binding() != null && header.binding().resultRelation() == null)
-                || !(query.body() instanceof QueryBody.Select select)) {
+                || (header.binding() != null && header.binding().resultRelation() == null)) {
             return;
         }
-        List<SqlExpression> items = Lists.transform(select.items(), QueryBody.SelectItem::expression);
-        boolean hasOnlyStars = items.stream().allMatch(SqlExpression.Star.class::isInstance);
-        boolean listsColumns = hasOnlyStars || items.stream().allMatch(SqlExpression.ColumnName.class::isInstance);
-        for (int index = 0; listsColumns && index < fields.size(); index++) {
+        List<SqlExpression> items = listItems(query);
+        List<String> names = Lists.transform(function.columns(), ColumnDefinition::name);
+        boolean hasStar = items.stream().anyMatch(SqlExpression.Star.class::isInstance);
+        boolean listsColumns = !items.isEmpty()
+                && items.stream()
+                        .allMatch(
+                                item -> item instanceof SqlExpression.Star || item instanceof SqlExpression.ColumnName);
+        boolean hasDeclaredName = fields.stream().map(Field::name).anyMatch(names::contains);
+        for (int index = 0; index < fields.size(); index++) {
             Field field = fields.get(index);
             ColumnDefinition column = function.columns().get(index);
-            if (field.name().equals(column.name())
-                    ? losesPrecision(field.value().type(), column.type())
-                    : hasOnlyStars && function.findColumnIndex(field.name()) >= 0) {
+            boolean hasSameName = field.name().equals(column.name());
+            boolean isRounded = losesPrecision(field.value().type(), column.type())
+                    && ((listsColumns && hasSameName) || isConverted(column, names, readRelations));
+            boolean isMoved = hasStar
+                    && !hasSameName
+                    && (names.contains(field.name())
+                            || (hasDeclaredName && followsDroppedColumn(field.name(), readRelations)));
+            if (isRounded || isMoved) {
                 throw new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "column \"%s\" of the function's query no longer has the position or type that the function declares"
@@ -107,6 +153,23 @@ public final class StoredFunctions {
                         "Recreate the function with CREATE OR REPLACE FUNCTION.");
             }
         }
+    }
+
+    /** Returns whether a relation with the columns {@code names} now has more precision in {@code column}. */
+    private static boolean isConverted(ColumnDefinition column, List<String> names, Collection<Relation> relations) {
+        return relations.stream()
+                .filter(relation -> Lists.transform(relation.columns(), ColumnDefinition::name)
+                        .equals(names))
+                .anyMatch(relation -> losesPrecision(
+                        relation.columns().get(names.indexOf(column.name())).type(), column.type()));
+    }
+
+    /** Column ids start as indexes, so only a drop leaves a column below its id. */
+    private static boolean followsDroppedColumn(String name, Collection<Relation> relations) {
+        return relations.stream().anyMatch(relation -> {
+            int index = relation.findColumnIndex(name);
+            return index >= 0 && relation.columns().get(index).id() > index;
+        });
     }
 
     private static boolean losesPrecision(DataType source, DataType target) {

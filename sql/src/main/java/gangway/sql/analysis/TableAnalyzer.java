@@ -91,7 +91,7 @@ final class TableAnalyzer {
     private Source readName(FromItem.TableReference reference) {
         for (QualifiedName name : listCandidateNames(reference.name())) {
             Relation present = context.relations.apply(name);
-            BoundPastTable past = findPastTable(name, null);
+            BoundPastTable past = findPastTable(name, context.stringFunction);
             if (past != null) {
                 if (present instanceof TableDefinition table && table.id() == past.tableId()) {
                     context.readRelations.add(present);
@@ -108,15 +108,18 @@ final class TableAnalyzer {
     }
 
     /**
-     * The asterisk of a statement has the past columns, and that of a function's body the present ones, which its result type expects.
-     * The other names are hidden fields.
+     * The asterisk of a statement has the past columns. That of a function's body has the present ones, unless the function was written
+     * for the past ones. The other names are hidden fields.
      */
     private RelationRows readPastTable(BoundPastTable past, @Nullable Relation present) {
         List<ColumnDefinition> pastColumns = past.definition().columns();
         if (present == null || ViewDefinition.isFunction(present)) {
             return createScan(past.definition(), pastColumns);
         }
-        boolean showsPresent = scope.isStoredText();
+        boolean showsPresent = scope.isStoredText() && !past.hasReaderColumns();
+        if (past.hasReaderColumns()) {
+            context.matchedPastTableCount++;
+        }
         RelationRows scan =
                 showsPresent ? scanWithAbsentColumns(past, present) : createScan(past.definition(), pastColumns);
         List<Field> pastFields = scan.fields().subList(0, pastColumns.size());
@@ -170,7 +173,7 @@ final class TableAnalyzer {
         if (resolver == null) {
             return null;
         }
-        ReadPoint point = context.viewPoint != null ? context.viewPoint : resolver.findDefaultPoint();
+        ReadPoint point = context.findReadPoint();
         BoundPastTable past = point == null ? null : resolver.findPastTable(name, point, reader);
         // A read under an earlier name needs the privileges of a read under the present one.
         if (past != null
