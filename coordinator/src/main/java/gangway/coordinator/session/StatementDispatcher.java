@@ -24,11 +24,9 @@ import gangway.sql.syntax.NestedStatement;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SessionStatement;
-import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +65,7 @@ final class StatementDispatcher {
                 throw exception;
             }
             // A repeat skips its writes, whose tables the original may have renamed or dropped.
-            Statement syntax = Objects.requireNonNullElseGet(
-                    statement.syntax(),
-                    () -> ParsedStatement.shiftErrorPosition(
-                            statement.offset(), () -> SqlParser.parseStatement(statement.sql())));
+            Statement syntax = statement.resolveSyntax();
             if (!WriteRecorder.isWrite(syntax) || !recorder.isRepeat()) {
                 throw exception;
             }
