@@ -22,7 +22,8 @@ The independent test of these fixes found three more:
 | NA2 | After the fix of MY7, `--null ''` no longer applied to `region=`. After that of ML8, nothing loaded pandas' empty strings into `NOT NULL`. | Partition values follow `--null`, and `--keep-empty-strings` covers those columns. |
 | NA3 | NL1 remained for a file of one row. | The other files with that header count too. |
 
-NL1 still loads if *every* row of the load has a delimiter in an unquoted value and an empty last column. Such a file cannot be told from one whose rows end with a delimiter.
+NL1 remained if *every* row had a delimiter in an unquoted value and an empty last column, as with a decimal comma. Such a file cannot be told from one whose rows end with a
+delimiter, so it is refused unless one row has no two adjacent unquoted values. `--pad-rows` states the other reading. Guessing from the values was rejected: `Doe,Jane` and `12,50` are also ordinary pairs of columns.
 
 ## Test
 
@@ -30,4 +31,4 @@ NL1 still loads if *every* row of the load has a delimiter in an unquoted value 
 
 ## Cost
 
-A CSV file in which only some rows end with extra delimiters is refused.
+A CSV file in which only some rows end with extra delimiters is refused. One in which all rows but the header do mostly needs `--pad-rows`.

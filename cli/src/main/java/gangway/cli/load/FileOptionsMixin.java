@@ -25,7 +25,10 @@ final class FileOptionsMixin {
     @Option(names = "--no-header", description = "The files have no column names, and the table's column order.")
     boolean hasNoHeader;
 
-    @Option(names = "--pad-rows", description = "A row with too few fields lacks the last ones, which are NULL.")
+    @Option(
+            names = "--pad-rows",
+            description =
+                    "A row with too few fields lacks the last ones, which are NULL. All rows may end with a delimiter.")
     boolean padsShortRows;
 
     @Option(names = "--date-order", paramLabel = "DMY|MDY|YMD", description = "The meaning of a date such as 01/02/03.")

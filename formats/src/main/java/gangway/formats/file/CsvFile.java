@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,6 +60,10 @@ final class CsvFile implements SourceFile {
 
     private CsvLayout.@Nullable Line firstDataRow;
     private @Nullable RowWidth firstWidth;
+
+    /** Whether a row shows that the extra fields of all rows result from final delimiters, and not from delimiters in values. */
+    private boolean hasUnshiftedRow;
+
     private int batchRowCount;
     private int batchBytes;
 
@@ -115,7 +120,7 @@ final class CsvFile implements SourceFile {
 
     @Override
     public void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException {
-        requireExtraFieldsInSimilarFiles();
+        requireUnambiguousExtraFields();
         List<FieldConverter> converters = new ArrayList<>();
         BitSet textFields = new BitSet();
         BitSet typedFields = new BitSet();
@@ -299,7 +304,7 @@ final class CsvFile implements SourceFile {
         }
     }
 
-    private void requireExtraFieldsInSimilarFiles() throws LoadException {
+    private void requireUnambiguousExtraFields() throws LoadException {
         if (firstWidth == null || firstWidth.fieldCount() <= profiles.size()) {
             return;
         }
@@ -315,10 +320,27 @@ final class CsvFile implements SourceFile {
                                         other.firstWidth.fieldCount()));
             }
         }
+        if (!options.padsShortRows() && listSimilarFiles().stream().noneMatch(file -> file.hasUnshiftedRow)) {
+            throw new LoadException(
+                    "%s, line %s has %s fields, but line %s has %s; put values that contain the delimiter in quotes, or pass --pad-rows if the rows only end with a delimiter"
+                            .formatted(
+                                    path,
+                                    firstWidth.lineNumber(),
+                                    firstWidth.fieldCount(),
+                                    layout.firstRow().number(),
+                                    profiles.size()));
+        }
+    }
+
+    /** Returns whether two adjacent fields may be the parts of one value. */
+    private boolean mayHaveSplitValue(CsvRecords records) {
+        IntPredicate isPart = index -> !records.isQuoted(index) && !records.isEmpty(index);
+        return IntStream.range(1, profiles.size()).anyMatch(index -> isPart.test(index - 1) && isPart.test(index));
     }
 
     private void profileRow(CsvRecords records) throws LoadException {
         quoting.observeRow(records, isPadded);
+        hasUnshiftedRow = hasUnshiftedRow || (records.getFieldCount() > profiles.size() && !mayHaveSplitValue(records));
         for (int index = 0; index < profiles.size(); index++) {
             ColumnProfile profile = profiles.get(index);
             if (profile.needsValues() && !records.isMissing(index)) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The options that settle what a file leaves open. Null means that the file decides.
  *
  * @param headerLine the line with the column names, or with {@code hasNoHeader} the first line of data
- * @param padsShortRows whether a row with too few fields lacks the last ones
+ * @param padsShortRows whether a row with too few fields lacks the last ones, and empty fields beyond the header's result from final delimiters
  * @param nullText another spelling of NULL
  * @param keepsEmptyStrings whether {@code ""} in a text column is an empty string even if a CSV file quotes every field
  * @param encoding that of CSV files without a byte order mark

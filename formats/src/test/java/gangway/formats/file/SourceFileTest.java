@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceFileTest {
     private static final String CLEAN_RESULT =
@@ -521,11 +520,18 @@ class SourceFileTest {
         assertThat(readFile(directory, null)).endsWith("1|5|berlin");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"3,1,250,\n", "1,12,50,\n2,7,25,\n", "1,Baker, Sons,\n2,Doe,Jane,\n"})
+    void refusesAnExtraFieldThatMayShiftEveryRow(String rows) {
+        assertThatThrownBy(() -> readFile(writeFile("id,amount,discount\n" + rows), null))
+                .hasMessageContainingAll("line 2 has 4 fields", "in quotes", "--pad-rows");
+    }
+
     @Test
-    @ExpectedToFail(value = "NL1", withExceptions = AssertionError.class)
-    void refusesAnExtraFieldInTheOnlyRow() {
-        assertThatThrownBy(() -> readFile(writeFile("id,amount,discount\n3,1,250,\n"), null))
-                .isInstanceOf(LoadException.class);
+    void acceptsFinalDelimitersThatCannotShiftARow() throws IOException {
+        assertThat(readFile(writeFile("id,name,n\n1,\"a\",5,\n"), null)).endsWith("1|a|5");
+        assertThat(readFile(writeFile("id,name,n,\n1,a,5,\n"), null)).endsWith("1|a|5");
+        assertThat(readFile(writeFile("id,name,n\n1,,5,\n2,b,6,\n"), null)).endsWith("2|b|6");
     }
 
     @Test
@@ -549,7 +555,7 @@ class SourceFileTest {
 
     @Test
     void acceptsAnExtraEmptyFieldOnlyInAllRows() throws IOException {
-        assertThat(readFile(writeFile("id,amount,discount\n1,950,,\n2,80,5,\n"), null))
+        assertThat(readFile(writeFile("id,amount,discount\n1,950,,\n2,80,5,\n"), "--pad-rows"))
                 .isEqualTo("id bigint, amount bigint, discount bigint / 1|950|\\N / 2|80|5");
         for (String rows : List.of("1,950,\n2,1,250,\n3,80,5\n", "2,1,250,\n1,950,\n3,80,5\n")) {
             assertThatThrownBy(() -> readFile(writeFile("id,amount,discount\n" + rows), null))
