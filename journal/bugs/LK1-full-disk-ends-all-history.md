@@ -21,12 +21,15 @@ Only the leader changes, so the fix needs no cluster version.
 
 Never expiring history that cannot restore the whole reserve was rejected, because writes would fail on a disk that history could keep usable.
 
-A disk that fills slowly still costs the history on it, piece by piece. A worker does not report how many segments it lacks, so that shortage keeps its quarters, of that worker's files only.
+A disk that fills slowly still costs the history on it, piece by piece.
+
+A shortage of segments took quarters until it ended, and so took everything if the current segments alone caused it. From cluster version 2, a worker reports its `SegmentUsage`. History now goes until a
+quarter of the limit is free, but keeps half of what the other segments leave, unless writes to the largest table need more. If the other segments exceed the limit, expiry would help no write, and nothing goes.
 
 ## Test
 
 `HistoryFilesTest`: `expiresOnlyWhatEndsAShortageFromTheTeamThatHasMost`, `keepsTheHistoryThatIsNotOnTheWorkerWithTheShortage`,
-`expiresNoMoreHistoryWhileATransactionPinsTheExpiredFiles` and `keepsAnEpochWhoseFilesTheTableStillHas`.
+`expiresNoMoreHistoryWhileATransactionPinsTheExpiredFiles` and `keepsAnEpochWhoseFilesTheTableStillHas`. `CatalogHistoryTest.aShortageOfSegmentsLeavesHistoryItsShare`.
 
 ## Cost
 

@@ -305,7 +305,7 @@ final class HistoryFilesTest {
                     new ManagerMessage.DiskReport(worker.getName(), bootId, DISK_BYTES, freeBytes));
             fixture.sendToManager(
                     worker.getAddress(),
-                    new ManagerMessage.SpaceShortage(worker.getName(), bootId, List.of(resource), false));
+                    new ManagerMessage.SpaceShortage(worker.getName(), bootId, List.of(resource), false, null));
             fixture.advanceTime(1000);
         }
     }

@@ -96,7 +96,8 @@ final class StorageProtocolTest {
                             worker.getName(),
                             worker.identity().bootId(),
                             List.of(HistoryExpiry.Resource.SEGMENTS),
-                            isUrgent));
+                            isUrgent,
+                            null));
             fixture.advanceTime(1000);
         }
 

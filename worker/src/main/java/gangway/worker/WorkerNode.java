@@ -176,7 +176,8 @@ public final class WorkerNode implements AutoCloseable {
                                         config.name(),
                                         identity.bootId(),
                                         shortages,
-                                        transfer.getLimit().isNearlyReached())));
+                                        transfer.getLimit().isNearlyReached(),
+                                        transfer.getLimit().measureUsage())));
             }
         };
     }

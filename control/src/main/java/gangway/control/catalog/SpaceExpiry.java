@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.DiskReserve;
+import gangway.columnar.SinceVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the history that a worker's shortage costs: only files of that worker, oldest first, from the team that has most of them.
@@ -32,9 +34,21 @@ public final class SpaceExpiry {
     /** The time in which a worker deletes a released file and reports the space. */
     private static final long DELETION_DELAY_MICROS = 5_000_000;
 
-    /** {@code totalBytes} and {@code freeBytes} describe the worker's disk. */
+    /** A worker is short of segments while less than this part of its limit is free. */
+    public static final int SEGMENT_RESERVE_DIVISOR = 4;
+
+    /** {@code requiredFreeCount} segments must be free below {@code maxCount} for a write to the worker's largest table. */
+    @SinceVersion(2)
+    public record SegmentUsage(long count, long maxCount, long requiredFreeCount) {}
+
+    /** {@code totalBytes} and {@code freeBytes} describe the worker's disk. {@code segments} is null if it has not reported them. */
     public record Shortage(
-            int workerIndex, HistoryExpiry.Resource resource, boolean isUrgent, long totalBytes, long freeBytes) {}
+            int workerIndex,
+            HistoryExpiry.Resource resource,
+            boolean isUrgent,
+            long totalBytes,
+            long freeBytes,
+            @Nullable SegmentUsage segments) {}
 
     /** The files of {@code write} in {@code shards}, which a horizon of {@code endMicros} releases. */
     record Candidate(String owner, long tableId, long groupId, long endMicros, Write write, BitSet shards) {}
@@ -145,7 +159,7 @@ public final class SpaceExpiry {
         long stepSize = Math.ceilDiv(
                 queues.stream().mapToLong(queue -> queue.size).max().orElse(0), SHORTAGE_DIVISOR);
         if (shortage.resource() == HistoryExpiry.Resource.SEGMENTS) {
-            return stepSize;
+            return shortage.segments() == null ? stepSize : computeSegmentExcess(shortage.segments(), availableSize);
         }
         long reserveBytes = DiskReserve.computeReserveBytes(shortage.totalBytes());
         if (shortage.freeBytes() >= reserveBytes) {
@@ -157,6 +171,20 @@ public final class SpaceExpiry {
         return deficitBytes <= availableSize
                 ? deficitBytes
                 : criticalDeficitBytes <= availableSize ? criticalDeficitBytes : 0;
+    }
+
+    /** History may keep half of the segments that the other files leave free, unless the largest table then could not be written. */
+    private static long computeSegmentExcess(SegmentUsage usage, long historyCount) {
+        long freeCount = usage.maxCount() - usage.count();
+        long maxFreeCount = freeCount + historyCount;
+        if (maxFreeCount <= 0) {
+            return 0;
+        }
+        long targetFreeCount = Math.min(usage.maxCount() / SEGMENT_RESERVE_DIVISOR, Math.ceilDiv(maxFreeCount, 2));
+        if (usage.requiredFreeCount() <= maxFreeCount) {
+            targetFreeCount = Math.max(targetFreeCount, usage.requiredFreeCount());
+        }
+        return targetFreeCount - freeCount;
     }
 
     /** Returns the files that a higher horizon would free, oldest first. */

@@ -107,7 +107,8 @@ final class ExpiryScheduler {
                             resource,
                             shortage.isUrgent(),
                             disk == null ? 0 : disk.totalBytes(),
-                            disk == null ? 0 : disk.freeBytes()));
+                            disk == null ? 0 : disk.freeBytes(),
+                            shortage.segments()));
                 }
             }
         });

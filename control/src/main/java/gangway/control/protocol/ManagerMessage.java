@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import gangway.columnar.SinceVersion;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.HistoryExpiry;
+import gangway.control.catalog.SpaceExpiry;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import java.util.List;
@@ -137,8 +138,14 @@ public sealed interface ManagerMessage
      * A worker sends it every second while its disk or its limit of segments is nearly full, so that the leader gives up history.
      *
      * @param isUrgent whether writes are about to wait, so that the leader does not wait for the effect of its previous round
+     * @param segments null before cluster version 2
      */
-    record SpaceShortage(String workerName, long bootId, List<HistoryExpiry.Resource> resources, boolean isUrgent)
+    record SpaceShortage(
+            String workerName,
+            long bootId,
+            List<HistoryExpiry.Resource> resources,
+            boolean isUrgent,
+            @SinceVersion(2) SpaceExpiry.@Nullable SegmentUsage segments)
             implements ManagerMessage {}
 
     /** A worker sends it every second. It describes the disk of its segments. */

@@ -179,10 +179,36 @@ final class CatalogHistoryTest {
             commit(new CatalogChange.TruncateTable(TABLE_ID));
         }
 
-        commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.SEGMENTS, false, 0, 0)));
+        commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.SEGMENTS, false, 0, 0, null)));
 
         assertThat(catalog.history().tables()).containsKey(2L);
         assertThat(catalog.history().tables().get(TABLE_ID).byteCount()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // The reserve of a quarter; half of what other files leave; the largest table's need; other files exceed the
+        // limit.
+        "14, 40, 1, 16",
+        "80, 100, 1, 10",
+        "80, 100, 15, 5",
+        "100, 100, 1, 20"
+    })
+    void aShortageOfSegmentsLeavesHistoryItsShare(
+            long otherCount, long maxCount, long requiredFreeCount, long expectedCount) {
+        for (int index = 0; index < 20; index++) {
+            appendRows(TABLE_ID, 1, 0);
+            commit(new CatalogChange.TruncateTable(TABLE_ID));
+        }
+
+        for (int round = 0; round < 10; round++) {
+            // Each segment has one byte.
+            long historyCount = catalog.history().tables().get(TABLE_ID).byteCount();
+            var usage = new SpaceExpiry.SegmentUsage(otherCount + historyCount, maxCount, requiredFreeCount);
+            commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.SEGMENTS, false, 0, 0, usage)));
+        }
+
+        assertThat(catalog.history().tables().get(TABLE_ID).byteCount()).isEqualTo(expectedCount);
     }
 
     @Test
@@ -199,7 +225,7 @@ final class CatalogHistoryTest {
         commit(new CatalogChange.CreateSnapshot("close", "archive", false, List.of(), List.of(3L)));
         commit(new CatalogChange.DropRelation(2), new CatalogChange.DropRelation(3));
 
-        commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.DISK, false, 100_000, 9_800)));
+        commit(planExpiry(0, new SpaceExpiry.Shortage(0, HistoryExpiry.Resource.DISK, false, 100_000, 9_800, null)));
 
         assertThat(warnings).singleElement().asString().contains("\"admin\"");
         assertThatThrownBy(() -> PastTables.findVersion(catalog, TABLE_ID, TABLE_NAME, times.get(1)))

@@ -3,9 +3,11 @@ package gangway.worker.replica;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.HistoryExpiry;
+import gangway.control.catalog.SpaceExpiry;
 import gangway.control.protocol.StorageManifest;
 import gangway.storage.SegmentStore;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses new writes before the metadata of the stored segments fills the heap. Repair is exempt, because it copies committed
@@ -70,9 +73,21 @@ public final class SegmentLimit {
         return Arrays.stream(HistoryExpiry.Resource.values())
                 .filter(resource -> switch (resource) {
                     case DISK -> store.getDiskSpace().isNearlyFull();
-                    case SEGMENTS -> store.countSegments() > maxCount * 3 / 4;
+                    case SEGMENTS -> store.countSegments() > maxCount - maxCount / SpaceExpiry.SEGMENT_RESERVE_DIVISOR;
                 })
                 .toList();
+    }
+
+    /** Returns null before cluster version 2. */
+    public SpaceExpiry.@Nullable SegmentUsage measureUsage() {
+        long maxTableCount = ownersByTableId.keySet().stream()
+                .mapToLong(store::countSegments)
+                .max()
+                .orElse(0);
+        return ClusterVersion.isActive(2)
+                ? new SpaceExpiry.SegmentUsage(
+                        store.countSegments(), maxCount, maxTableCount / MAX_TABLE_TO_FREE_RATIO + 1)
+                : null;
     }
 
     public boolean isNearlyReached() {
