@@ -38,4 +38,4 @@ A third case, in which refused sessions retained their versions, is [EH2](EH2-id
 
 ## Cost
 
-The check takes at most a twentieth of a core. A backup can be terminated if its team retains most, also by other teams' writes: [NF1](NF1-merges-terminate-another-snapshot.md).
+The check takes at most a twentieth of a core. A backup can be terminated if its team retains most, also by other teams' changes: [NF1](NF1-merges-terminate-another-snapshot.md).

@@ -17,12 +17,17 @@ although the writer determines it and a reader needs none of it.
 
 ## Fix
 
-Of the teams above their equal share, those with several versions now lose sessions first. That fixes the first case.
+A snapshot now discards the write history when it is taken (`Catalog.discardWriteHistories`). It can still write: its writes can conflict only with later commits, and those are checked
+against the latest version. The snapshot of buffered upserts keeps the history of the tables that its transaction has already written. Doing it at once, and not under pressure, means that no plan or cursor has
+a reference to the full version. Of the teams above their equal share, those with several versions lose sessions first.
 
-**Open:** if the teams' single versions together exceed 3/8 of the heap, one is still terminated. Sparing them would restore EH1, in which the
-coordinator exits. The complete fix is a snapshot without write history. It was not tried: the history is a component of each table's record,
-which plans and buffered upserts also retain.
+**Open:** a snapshot needs the definitions, statistics and file lists of its time. If the single versions of several teams exceed 3/8 of the heap with those, one is still terminated. Sparing them would restore EH1,
+in which the coordinator exits. That takes the replacement of about as much metadata as the cluster may hold, where 64 MiB of keys for each snapshot sufficed before.
 
 ## Test
 
-`SnapshotMemoryTest.endsSnapshotsOfATeamWithSeveralVersionsFirst`. `keepsTheOnlySnapshotOfEachTeamBesideMerges` is expected to fail.
+`SnapshotMemoryTest.keepsTheOnlySnapshotOfEachTeamBesideMerges`. Four tests of that class filled the heap with `MERGE` keys, and now do it with replaced comments.
+
+## Cost
+
+Taking a snapshot visits each table once, on the session's thread.

@@ -3,19 +3,21 @@ package gangway.tests.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.awaitility.Awaitility.await;
 
 import gangway.tests.fixture.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens a snapshot of each catalog version, on a coordinator with a heap of 256 MiB. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -27,17 +29,11 @@ final class SnapshotMemoryTest {
     @Test
     void refusesOnlyTheTeamWhoseSnapshotsFillTheHeap() throws Exception {
         try (TestCluster cluster = startCluster()) {
-            cluster.executeSql(
-                    "CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i",
-                    "CREATE TABLE target (k bigint)");
-
             assertThatExceptionOfType(SQLException.class)
                     .isThrownBy(() -> {
                         for (int index = 0; index < 40; index++) {
                             openSnapshot(cluster, "reports");
-                            cluster.executeSql(
-                                    "TRUNCATE target",
-                                    "MERGE INTO target t USING staged s ON t.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k)");
+                            replaceComments(cluster, 5);
                         }
                     })
                     .withMessageContaining("team \"reports\" has too many snapshots")
@@ -53,23 +49,23 @@ final class SnapshotMemoryTest {
                 executeSql(reader, "ROLLBACK");
             }
             openSnapshotsBesideInserts(cluster, "reports", 200);
-            assertThat(cluster.queryRows("SELECT count(*) FROM target")).containsExactly("1000000");
+            assertThat(cluster.queryRows("SELECT count(*) FROM settings")).containsExactly("211");
         } finally {
             closeReaders();
         }
     }
 
-    /** The history takes 24 MB of a capacity of 64 MiB, and lies between the first two snapshots of each team. */
+    /** The replaced comments take 24 MB of a capacity of 64 MiB, and lie between the first two snapshots of each team. */
     @Test
-    void countsASharedWriteHistoryOnce() throws Exception {
+    void countsASharedDifferenceOnce() throws Exception {
         try (TestCluster cluster = startCluster()) {
+            replaceComments(cluster, 12);
             List<String> teams = List.of("team_0", "team_1", "team_2", "team_3");
-            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
             for (String team : teams) {
                 cluster.executeSql("CREATE TEAM " + team, "GRANT SELECT ON settings TO " + team);
                 openSnapshot(cluster, team);
             }
-            mergeIntoNewTables(cluster, "target", 3);
+            replaceComments(cluster, 12);
 
             for (String team : teams) {
                 assertThatNoException().isThrownBy(() -> openSnapshotsBesideInserts(cluster, team, 5));
@@ -113,57 +109,44 @@ final class SnapshotMemoryTest {
         }
     }
 
-    /** Each snapshot retains up to 64 MiB of history that the managers have since removed, and no team has over four. */
+    /** Each snapshot of reports retains 40 MB of comments that have since been replaced, and no team has over four. */
     @Test
     void endsSnapshotsOfTheTeamThatRetainsMost() throws Exception {
         try (TestCluster cluster = startCluster()) {
-            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
             openSnapshot(cluster, "sales");
             for (int index = 0; index < 4; index++) {
-                mergeIntoNewTables(cluster, "target_" + index, 7);
+                replaceComments(cluster, 20);
                 openSnapshot(cluster, "reports");
             }
-            mergeIntoNewTables(cluster, "target", 7);
+            replaceComments(cluster, 20);
 
+            awaitTerminationOfReports(readers);
             executeSql(readers.getFirst(), "SELECT count(*) FROM settings");
-            assertThatExceptionOfType(SQLException.class)
-                    .isThrownBy(() -> {
-                        for (Connection reader : readers) {
-                            executeSql(reader, "SELECT count(*) FROM settings");
-                        }
-                    })
-                    .withMessageContaining("snapshots of team \"reports\" retain")
-                    .returns("53200", SQLException::getSQLState);
         } finally {
             closeReaders();
         }
     }
 
-    /** The only snapshot of sales retains slightly more history than the two of reports. */
+    /** The only snapshot of sales retains slightly more comments than the two of reports. */
     @Test
     void endsSnapshotsOfATeamWithSeveralVersionsFirst() throws Exception {
         try (TestCluster cluster = startCluster()) {
-            cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
             openSnapshot(cluster, "reports");
-            mergeIntoNewTables(cluster, "first", 8);
+            replaceComments(cluster, 28);
             openSnapshot(cluster, "sales");
-            mergeIntoNewTables(cluster, "second", 7);
+            replaceComments(cluster, 28);
+            cluster.executeSql("DROP TABLE commented_27 PURGE", "DROP TABLE commented_26 PURGE");
             openSnapshot(cluster, "reports");
-            mergeIntoNewTables(cluster, "third", 12);
+            replaceComments(cluster, 26);
 
+            awaitTerminationOfReports(List.of(readers.getLast()));
             assertThatNoException().isThrownBy(() -> executeSql(readers.get(1), "SELECT count(*) FROM settings"));
-            assertThatExceptionOfType(SQLException.class)
-                    .isThrownBy(() -> executeSql(readers.getLast(), "SELECT count(*) FROM settings"))
-                    .withMessageContaining("snapshots of team \"reports\" retain");
         } finally {
             closeReaders();
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "NF1: a snapshot retains the MERGE keys of other teams",
-            withExceptions = AssertionError.class)
     void keepsTheOnlySnapshotOfEachTeamBesideMerges() throws Exception {
         try (TestCluster cluster = startCluster()) {
             cluster.executeSql("CREATE TABLE staged AS SELECT i::bigint AS k FROM generate_series(1, 1000000) i");
@@ -182,10 +165,33 @@ final class SnapshotMemoryTest {
         }
     }
 
+    /** The check is periodic, and large texts take long to measure. */
+    private static void awaitTerminationOfReports(List<Connection> candidates) {
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThatExceptionOfType(SQLException.class)
+                        .isThrownBy(() -> {
+                            for (Connection reader : candidates) {
+                                executeSql(reader, "SELECT count(*) FROM settings");
+                            }
+                        })
+                        .withMessageContaining("snapshots of team \"reports\" retain")
+                        .returns("53200", SQLException::getSQLState));
+    }
+
     private static void createWideTable(TestCluster cluster) throws SQLException {
         cluster.executeSql(IntStream.range(0, 1600)
                 .mapToObj(index -> "1 AS c" + index)
                 .collect(Collectors.joining(", ", "CREATE TABLE staged WITH (shards = 1) AS SELECT ", "")));
+    }
+
+    /** Gives {@code tableCount} tables new comments of 1 MB. A snapshot is charged 2 MB for each one that it retains. */
+    private static void replaceComments(TestCluster cluster, int tableCount) throws SQLException {
+        for (int index = 0; index < tableCount; index++) {
+            cluster.executeSql(
+                    "CREATE TABLE IF NOT EXISTS commented_%s (k int) WITH (shards = 1)".formatted(index),
+                    "COMMENT ON TABLE commented_%s IS '%s%s'"
+                            .formatted(index, UUID.randomUUID(), "x".repeat(1_000_000)));
+        }
     }
 
     private static void mergeIntoNewTables(TestCluster cluster, String namePrefix, int tableCount) throws Exception {

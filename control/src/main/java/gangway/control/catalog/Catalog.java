@@ -153,6 +153,25 @@ public record Catalog(
                 current.external);
     }
 
+    /**
+     * Returns this version without the large {@link WriteHistory} of any table but {@code keptTableIds}. A write that reads this version
+     * can conflict only with later commits.
+     */
+    public Catalog discardWriteHistories(Set<Long> keptTableIds) {
+        PMap<Long, Table> newTables = PersistentMaps.toSortedMap(tables);
+        boolean isChanged = false;
+        for (Table table : tables.values()) {
+            if (table.history().isLarge(table.definition().getShardCount()) && !keptTableIds.contains(table.getId())) {
+                newTables = newTables.plus(
+                        table.getId(),
+                        table.withHistory(
+                                WriteHistory.startAfter(table.history().completeAfterVersion())));
+                isChanged = true;
+            }
+        }
+        return isChanged ? withStorage(newTables, groups) : this;
+    }
+
     /** Returns this version with other tables and groups, for one statement. */
     Catalog withStorage(Map<Long, Table> newTables, Map<Long, PlacementGroup> newGroups) {
         return new Catalog(

@@ -25,7 +25,7 @@ public final class SnapshotAttributes {
         }
     }
 
-    private final Catalog snapshot;
+    private Catalog snapshot;
     private final Map<Long, ObjectAttributes> changedRelations = new HashMap<>();
     private final Map<Long, SchemaHolder> schemasByAlteredRelationId = new HashMap<>();
 
@@ -36,6 +36,11 @@ public final class SnapshotAttributes {
 
     public SnapshotAttributes(Catalog snapshot) {
         this.snapshot = snapshot;
+    }
+
+    /** Releases the snapshot in favor of {@code equivalent}, which has the same objects and attributes. */
+    public synchronized void replaceSnapshot(Catalog equivalent) {
+        snapshot = equivalent;
     }
 
     /** Takes the changes of the next commit. */

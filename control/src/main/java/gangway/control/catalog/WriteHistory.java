@@ -33,6 +33,7 @@ public record WriteHistory(
     private static final int KEY_SUMMARY_BYTES = 160;
     private static final int ID_SET_OVERHEAD_BYTES = 80;
     private static final int MIN_ID_SET_BYTES = 24;
+    private static final int TABLE_COPY_BYTES = 1024;
 
     /** The rows that a commit deleted, as in {@link WriteFootprint}. */
     public record Deletion(long commitVersion, Map<Integer, byte[]> idsByShard) {
@@ -110,6 +111,11 @@ public record WriteHistory(
     boolean hasCommitThrough(long version) {
         return (!deletions.isEmpty() && deletions.getFirst().commitVersion() <= version)
                 || (!insertions.isEmpty() && insertions.getFirst().commitVersion() <= version);
+    }
+
+    /** Returns whether the commits take more heap than a copy of their table's record would. */
+    boolean isLarge(int shardCount) {
+        return estimateHeapBytes(shardCount) > TABLE_COPY_BYTES;
     }
 
     /** Returns 0 if there are no commits. It does not visit the deletions, of which there may be 100,000. */

@@ -1,5 +1,7 @@
 package gangway.coordinator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
@@ -7,6 +9,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.SnapshotAttributes;
 import gangway.control.protocol.Command;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
@@ -35,6 +38,14 @@ public final class SnapshotPin implements AutoCloseable {
     /** Completes with the pinned version, which includes every commit that preceded the pin's creation. */
     public CompletableFuture<Catalog> getCatalog() {
         return catalog.copy();
+    }
+
+    /** Replaces the pinned version, which must have arrived, by the result of {@link Catalog#discardWriteHistories}, and returns that. */
+    public Catalog discardWriteHistories(Set<Long> keptTableIds) {
+        Catalog reduced = catalog.resultNow().discardWriteHistories(keptTableIds);
+        catalog.obtrudeValue(reduced);
+        requireNonNull(attributes).replaceSnapshot(reduced);
+        return reduced;
     }
 
     /** Throws 40001 if the pin is known to have ended. Before that is known, a read of a deleted file fails. */

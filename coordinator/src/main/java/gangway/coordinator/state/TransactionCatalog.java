@@ -2,6 +2,9 @@ package gangway.coordinator.state;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -184,7 +187,11 @@ final class TransactionCatalog {
                 memory,
                 teamName,
                 (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis(),
-                writtenTableId);
+                writtenTableId,
+                Streams.stream(Iterables.filter(
+                                changes.listChanges(isSingleStatement.getAsBoolean()), CatalogChange.AppendWrite.class))
+                        .map(CatalogChange.AppendWrite::tableId)
+                        .collect(ImmutableSet.toImmutableSet()));
     }
 
     void closeSnapshot() {
