@@ -17,7 +17,8 @@ The name was stored as text, and the parser dropped its schema.
 `SequenceDefaults` stores each name with its schema, and needs the privilege of `nextval`. After each `DROP` and `ALTER`, it rewrites the defaults on a moved sequence, and
 refuses the drop of a used one, or drops the defaults under `CASCADE`. [NB1](NB1-upgrade-moves-a-default.md) has the rule for the names of 0.6.0, and [NB2](NB2-sequence-references-follow-the-name.md) the later design.
 
-A default that commits concurrently with the drop of its sequence is not detected. Its inserts then get 42P01 until a sequence has that name.
+From cluster version 2, a new reference and the drop or move of its sequence conflict in either order. The reference has `RequireSequence`. The drop has `RequireSequenceMentions`,
+for which the managers search the stored texts for the name, since they have no parser.
 
 ## Options that failed
 
@@ -25,8 +26,9 @@ Storing the table's id would break backups, which give tables new ids.
 
 ## Test
 
-`SequenceTest.defaultStaysBoundToItsSequence` and `defaultNeedsAnExistingSequence`; `SequenceNamesTest` for the names of 0.6.0.
+`SequenceTest.defaultStaysBoundToItsSequence` and `defaultNeedsAnExistingSequence`; `SequenceNamesTest` for the names of 0.6.0;
+`SequenceReferenceTest.newReferenceConflictsWithTheRemovalOfItsSequence`.
 
 ## Cost
 
-The drop or move of a table with a sequence scans all defaults.
+The drop or move of a table with a sequence scans all defaults and views, also on the managers.

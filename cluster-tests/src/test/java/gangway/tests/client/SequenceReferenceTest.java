@@ -5,7 +5,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Stored SQL keeps its sequence, whichever table has that sequence's name later. */
 final class SequenceReferenceTest extends ClientTestBase {
@@ -113,11 +113,25 @@ final class SequenceReferenceTest extends ClientTestBase {
         client.assertRows("SELECT take_value('staged_id_seq')", "1");
     }
 
-    @Test
-    @ExpectedToFail(value = "A new default has no precondition on its sequence", withExceptions = AssertionError.class)
-    void newDefaultConflictsWithTheDropOfItsSequence() throws SQLException {
-        client.execute("BEGIN", "CREATE TABLE credits (id integer DEFAULT nextval('archive.orders_id_seq'))");
-        otherClient.execute("DROP TABLE archive.old_orders");
+    @CartesianTest
+    void newReferenceConflictsWithTheRemovalOfItsSequence(
+            @CartesianTest.Values(
+                            strings = {
+                                "CREATE TABLE sales.credits (id integer DEFAULT nextval('archive.orders_id_seq'))",
+                                "CREATE VIEW sales.next_ids AS SELECT nextval('archive.orders_id_seq')"
+                            })
+                    String referenceSql,
+            @CartesianTest.Values(
+                            strings = {
+                                "DROP TABLE archive.old_orders",
+                                "ALTER TABLE archive.old_orders SET SCHEMA sales",
+                                "ALTER SCHEMA archive RENAME TO renamed"
+                            })
+                    String removalSql,
+            @CartesianTest.Values(booleans = {true, false}) boolean isReferenceOpen)
+            throws SQLException {
+        client.execute("BEGIN", isReferenceOpen ? referenceSql : removalSql);
+        otherClient.execute(isReferenceOpen ? removalSql : referenceSql);
 
         client.assertError("40001", "COMMIT");
     }

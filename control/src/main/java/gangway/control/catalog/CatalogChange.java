@@ -117,6 +117,15 @@ public sealed interface CatalogChange {
     @SinceVersion(2)
     record RequireWorker(int workerIndex) implements Precondition {}
 
+    /** The table still has the sequence {@code name}. */
+    @SinceVersion(2)
+    record RequireSequence(long tableId, QualifiedName name) implements Precondition {}
+
+    /** Each result of {@link SequenceMentions#hashMentions} for {@code sequenceNames} is among {@code mentionHashes}. */
+    @SinceVersion(2)
+    record RequireSequenceMentions(List<QualifiedName> sequenceNames, Set<Long> mentionHashes)
+            implements Precondition {}
+
     /** Unless {@code userName} is null, the privileges of that user and of the roles count too. */
     record RequireSchemaPrivilege(
             String team,

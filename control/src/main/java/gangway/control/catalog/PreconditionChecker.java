@@ -100,6 +100,26 @@ final class PreconditionChecker {
                     throw WriteValidator.createConflict("drop of worker " + worker.getName());
                 }
             }
+            case CatalogChange.RequireSequence(long tableId, QualifiedName name) -> {
+                Table table = draft.tables.get(tableId);
+                if (table == null
+                        || !table.definition().name().schema().equals(name.schema())
+                        || table.definition().sequences().stream()
+                                .noneMatch(sequence -> sequence.name().equals(name.name()))) {
+                    throw WriteValidator.createConflict("drop or move of sequence " + name);
+                }
+            }
+            case CatalogChange.RequireSequenceMentions required -> {
+                if (!required.mentionHashes()
+                        .containsAll(SequenceMentions.hashMentions(
+                                draft.tables.asMap().values(),
+                                draft.views.asMap().values(),
+                                required.sequenceNames()))) {
+                    throw WriteValidator.createConflict(
+                            "creation of a default, view or function that uses a sequence among "
+                                    + required.sequenceNames());
+                }
+            }
             case CatalogChange.RequireSchemaPrivilege required ->
                 checkPrivilege(
                         draft.schemas.get(required.schema()),

@@ -90,6 +90,9 @@ public final class Preconditions {
             access.requireWriteAccess();
             needsWriteAccess = true;
         }
+        if (isVersion2Active) {
+            preconditions.addAll(SequenceConditions.listConditions(catalog, change));
+        }
         switch (change) {
             case CatalogChange.CreateSchema create -> {
                 requireSchemaCreation(create.name());
