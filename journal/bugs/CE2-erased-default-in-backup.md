@@ -18,13 +18,16 @@ manifest copied the definition.
 
 After it has copied the segments, `gangway backup` omits the value from the manifest unless a segment lacks the column.
 
-The managers' catalog still has the value until the column or table is dropped, since it does not record the columns of a segment.
+The catalog does not record the columns of a segment. So if the value is no longer the column's default, `VACUUM` rewrites all segments, and then commits `DiscardMissingValues`
+(cluster version 2). The managers refuse that if an older segment has returned, as through `UNDROP`.
+
+The change keeps the schema version, so that open writes still commit. The first version failed them all the same, because plans compare whole definitions; `followDiscards` now allows the difference.
 
 ## Test
 
 `ErasedDefaultTest`, which also restores tables in which all or some rows still need the value.
-`ErasureScopeTest.removesTheDroppedDefaultOfAnAddedColumn` shows the value in the catalog, and is expected to fail.
+`ErasureScopeTest.removesTheDroppedDefaultOfAnAddedColumn` searches a manager's files, and `keepsTheRowsThatHaveTheReplacedDefaultOfAnAddedColumn` has an open write and a snapshot.
 
 ## Cost
 
-None. The format is unchanged.
+One full rewrite at the first `VACUUM` after such a default has changed. That includes a default such as `now()`.

@@ -135,7 +135,7 @@ public final class Planner implements AutoCloseable {
     /** A client's rows do not depend on the layout, so they follow the layout changes that precede their grant. */
     static TableDefinition adoptLayout(TableDefinition table, ExecutionTarget target) {
         TableDefinition current = target.layout().findTable(table.id());
-        TableDefinition changed = table;
+        TableDefinition changed = current == null ? table : table.followDiscards(current);
         while (current != null && changed.schemaVersion() < current.schemaVersion()) {
             changed = changed.applyDistribution(current.distribution());
         }

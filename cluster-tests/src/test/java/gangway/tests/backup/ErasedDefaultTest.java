@@ -19,8 +19,7 @@ class ErasedDefaultTest {
                 cluster.executeSql(
                         "CREATE TABLE %s (id int) WITH (shards = 4) DISTRIBUTED BY (id)".formatted(table),
                         "INSERT INTO %s SELECT generate_series(1, 100)".formatted(table),
-                        "ALTER TABLE %s ADD token text DEFAULT 'secret-%s'".formatted(table, table),
-                        "ALTER TABLE %s ALTER token DROP DEFAULT".formatted(table));
+                        "ALTER TABLE %s ADD token text DEFAULT 'secret-%s'".formatted(table, table));
             }
             cluster.executeSql(
                     "UPDATE updated SET token = NULL",
@@ -28,6 +27,10 @@ class ErasedDefaultTest {
                     "UPDATE mixed SET token = NULL WHERE id = 1",
                     "VACUUM updated, mixed",
                     "VACUUM FULL rewritten");
+            // A later VACUUM would remove the values from the catalog.
+            for (String table : tables) {
+                cluster.executeSql("ALTER TABLE %s ALTER token DROP DEFAULT".formatted(table));
+            }
 
             runCommand("backup", cluster, "admin", directory).requireSuccess();
             cluster.executeSql("DROP TABLE " + String.join(", ", tables));

@@ -9,6 +9,7 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.CompletableFuture;
@@ -88,20 +89,39 @@ final class ErasureScopeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "CE2", withExceptions = AssertionError.class)
     void removesTheDroppedDefaultOfAnAddedColumn() throws Exception {
         admin.execute(
                 "CREATE TABLE logins AS SELECT 1 AS id",
                 "ALTER TABLE logins ADD token text DEFAULT 'first-secret'",
                 "ALTER TABLE logins ALTER token DROP DEFAULT",
                 "UPDATE logins SET token = NULL",
-                "VACUUM FULL logins",
+                "VACUUM logins",
                 "ANALYZE logins",
                 "ERASE TICKETS WHERE team = 'admin'");
 
         assertThat(MoreFiles.listFiles(cluster.getDirectory().resolve("manager-0")))
                 .filteredOn(Files::isRegularFile)
                 .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("first-secret"));
+    }
+
+    @Test
+    void keepsTheRowsThatHaveTheReplacedDefaultOfAnAddedColumn() throws Exception {
+        admin.execute(
+                "CREATE TABLE members WITH (shards = 4) AS SELECT generate_series(1, 100) AS id",
+                "ALTER TABLE members ADD tier text DEFAULT 'basic'",
+                "ALTER TABLE members ALTER tier SET DEFAULT 'trial'",
+                "CREATE SNAPSHOT tiered FOR TABLE members");
+        try (Connection writer = cluster.openConnection(0, "admin");
+                Statement statement = writer.createStatement()) {
+            statement.execute("BEGIN; INSERT INTO members (id) SELECT 101");
+            admin.execute("VACUUM members");
+            statement.execute("COMMIT");
+
+            admin.assertRows("SELECT tier, count(*) FROM members GROUP BY 1 ORDER BY 1", "basic|100", "trial|1");
+            admin.assertRows("SELECT count(tier) FROM members FOR SNAPSHOT tiered", "100");
+        } finally {
+            admin.execute("DROP SNAPSHOT tiered");
+        }
     }
 
     @Test

@@ -226,6 +226,14 @@ public sealed interface CatalogChange {
     /** Makes compaction remove the table's deleted rows and, with {@code includesAllSegments}, rewrite all others too. */
     record RequestRewrite(long tableId, boolean includesAllSegments) implements StorageChange {}
 
+    /**
+     * Removes the missing values of columns that the table had at {@code rewrittenVersion}, unless it has a segment from that version or
+     * an earlier one. No row changes, so neither does the schema version.
+     */
+    @SinceVersion(2)
+    record DiscardMissingValues(long tableId, List<Integer> columnIds, long rewrittenVersion)
+            implements StorageChange {}
+
     /** Forgets the commits up to {@code catalogVersion}. A deletion or {@code MERGE} that has not seen them then conflicts. */
     record TrimHistory(long tableId, long catalogVersion) implements StorageChange {}
 

@@ -24,6 +24,15 @@ final class StorageEditor {
                 draft.putTable(draft.requireTable(tableId).markForRewrite(draft.version, includesAllSegments));
                 draft.recordTableChange(tableId, /* removesFiles= */ false);
             }
+            case CatalogChange.DiscardMissingValues(long tableId, List<Integer> columnIds, long version) -> {
+                Table table = draft.requireTable(tableId);
+                if (CompactionPolicy.listMarkedShards(table, new RewriteMarks(version, version)).length > 0) {
+                    throw WriteValidator.createConflict(
+                            "return of old files to table " + table.definition().name());
+                }
+                draft.putTable(table.withDefinition(table.definition().discardMissingValues(columnIds::contains)));
+                draft.recordTableChange(tableId, /* removesFiles= */ false);
+            }
             case CatalogChange.TrimHistory(long tableId, long catalogVersion) -> {
                 Table table = draft.tables.get(tableId);
                 if (table != null) {

@@ -42,6 +42,7 @@ enum CommitPurpose {
                     CatalogChange.EraseHistory _,
                     CatalogChange.SetHistoryRetention _,
                     CatalogChange.RequestRewrite _,
+                    CatalogChange.DiscardMissingValues _,
                     CatalogChange.AppendHistory _,
                     CatalogChange.FailLayoutChange _,
                     CatalogChange.AlterTeam _,

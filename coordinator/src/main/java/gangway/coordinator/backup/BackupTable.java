@@ -144,24 +144,8 @@ public record BackupTable(
 
     /** Returns this table with a missing value in only those columns whose id matches {@code isUsed}. */
     public BackupTable retainMissingValues(IntPredicate isUsed) {
-        List<ColumnDefinition> columns = definition.columns().stream()
-                .map(column -> column.missingValue() == null || isUsed.test(column.id())
-                        ? column
-                        : new ColumnDefinition(
-                                column.id(),
-                                column.name(),
-                                column.type(),
-                                column.isNullable(),
-                                column.defaultSql(),
-                                null))
-                .toList();
         return new BackupTable(
-                definition.applyLayout(columns, definition.clusterKeys()),
-                attributes,
-                shards,
-                rowCount,
-                statistics,
-                source);
+                definition.discardMissingValues(isUsed.negate()), attributes, shards, rowCount, statistics, source);
     }
 
     /** Returns what the server needs to recreate the table. */

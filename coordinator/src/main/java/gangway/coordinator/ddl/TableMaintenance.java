@@ -3,6 +3,7 @@ package gangway.coordinator.ddl;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import gangway.columnar.ClusterVersion;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.audit.AuditSchema;
@@ -20,9 +21,14 @@ import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Preconditions;
 import gangway.coordinator.state.SessionState;
+import gangway.expression.Expression;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.FunctionRegistry;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
+import gangway.sql.analysis.Analyzer;
 import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +37,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
 final class TableMaintenance {
@@ -168,23 +176,60 @@ final class TableMaintenance {
         session.getTransaction().requireSingleStatement("VACUUM");
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
         Map<Long, Table> markedTables = new TreeMap<>();
+        Map<Long, List<Integer>> obsoleteIdsByTableId = new TreeMap<>();
+        tables.forEach(table -> obsoleteIdsByTableId.put(table.id(), listObsoleteMissingValues(table)));
+        obsoleteIdsByTableId.values().removeIf(List::isEmpty);
+        LongPredicate isFullRewrite = tableId -> isFull || obsoleteIdsByTableId.containsKey(tableId);
         List<Long> copiedIds = rewriteTables(
-                plannedAccess, Lists.transform(tables, TableDefinition::id), droppedTableIds, isFull, markedTables);
+                plannedAccess,
+                Lists.transform(tables, TableDefinition::id),
+                droppedTableIds,
+                isFullRewrite,
+                markedTables);
         // A copy that starts later has none of the deleted rows, so one repetition suffices.
         if (!copiedIds.isEmpty()) {
-            rewriteTables(plannedAccess, copiedIds, List.of(), isFull, markedTables);
+            rewriteTables(plannedAccess, copiedIds, List.of(), isFullRewrite, markedTables);
         }
         AccessControl access = session.createCatalogView(controlPlane.getCatalog(), session.getSettings())
                 .getAccess();
         List<CatalogChange> erasures = markedTables.values().stream()
                 .filter(table -> hasMarkedHistory(table, access))
                 .<CatalogChange>map(table -> new CatalogChange.EraseHistory(table.getId()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        obsoleteIdsByTableId.forEach((tableId, columnIds) -> {
+            Table marked = markedTables.get(tableId);
+            if (marked != null && access.catalog().hasRelation(tableId)) {
+                erasures.add(new CatalogChange.DiscardMissingValues(
+                        tableId, columnIds, marked.rewriteMarks().segmentVersion()));
+            }
+        });
         if (!erasures.isEmpty()) {
             var _ = commitChanges(access, erasures);
         }
         new SnapshotHolders(session, queries.getDirectory())
                 .reportHolders(controlPlane.getCatalog().version());
+    }
+
+    /** Returns the ids of the added columns whose definition keeps, for the rows that preceded them, a value that is no longer their default. */
+    private List<Integer> listObsoleteMissingValues(TableDefinition table) {
+        return table.columns().stream()
+                .filter(column ->
+                        ClusterVersion.isActive(2) && column.missingValue() != null && !isMissingValueDefault(column))
+                .map(ColumnDefinition::id)
+                .toList();
+    }
+
+    private boolean isMissingValueDefault(ColumnDefinition column) {
+        try {
+            Expression defaultValue = Analyzer.analyzeDefault(column);
+            return !FunctionRegistry.isVolatile(defaultValue)
+                    && Objects.deepEquals(
+                            column.missingValue(),
+                            Evaluator.evaluateConstant(defaultValue, queries.createContext(session.getCatalogView())));
+        } catch (SqlException _) {
+            // A default that fails has no value.
+            return false;
+        }
     }
 
     private Catalog commitChanges(AccessControl access, List<CatalogChange> changes) {
@@ -200,12 +245,12 @@ final class TableMaintenance {
             AccessControl access,
             List<Long> tableIds,
             List<Long> droppedTableIds,
-            boolean isFull,
+            LongPredicate isFullRewrite,
             Map<Long, Table> markedTables) {
         List<CatalogChange> marks = new ArrayList<>(Lists.transform(droppedTableIds, CatalogChange.EraseHistory::new));
         for (long tableId : tableIds) {
             marks.add(new CatalogChange.EraseHistory(tableId));
-            marks.add(new CatalogChange.RequestRewrite(tableId, isFull));
+            marks.add(new CatalogChange.RequestRewrite(tableId, isFullRewrite.test(tableId)));
         }
         Catalog catalog = commitChanges(access, marks);
         for (long tableId : tableIds) {

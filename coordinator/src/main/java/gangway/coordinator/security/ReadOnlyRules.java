@@ -36,6 +36,7 @@ public final class ReadOnlyRules {
             case CatalogChange.AlterRelationAttributes alter -> isTemporary(catalog, alter.relationId());
             case CatalogChange.TruncateTable truncate -> isTemporary(catalog, truncate.tableId());
             case CatalogChange.SetStatistics analysis -> isTemporary(catalog, analysis.tableId());
+            case CatalogChange.DiscardMissingValues discard -> isTemporary(catalog, discard.tableId());
             case CatalogChange.RequestRewrite rewrite -> isTemporary(catalog, rewrite.tableId());
             case CatalogChange.EraseHistory erasure -> isTemporary(catalog, erasure.tableId());
             case CatalogChange.LinkColumn link -> isTemporary(catalog, link.tableId());

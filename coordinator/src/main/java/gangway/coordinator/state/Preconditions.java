@@ -149,6 +149,7 @@ public final class Preconditions {
             when catalog.views().containsKey(tableId) -> requireRelationOwner(tableId);
             case CatalogChange.TruncateTable(long tableId) -> addPrivileges(tableId, Set.of(Privilege.TRUNCATE));
             case CatalogChange.SetStatistics analysis -> requireRelationOwner(analysis.tableId());
+            case CatalogChange.DiscardMissingValues discard -> requireRelationOwner(discard.tableId());
             case CatalogChange.RequestRewrite rewrite -> requireRelationOwner(rewrite.tableId());
             case CatalogChange.SetHistoryRetention retention -> requireRelationOwner(retention.tableId());
             case CatalogChange.LinkColumn link -> requireRelationOwner(link.tableId());

@@ -130,6 +130,7 @@ final class TableGuards {
                     CatalogChange.RequireUnchanged _,
                     CatalogChange.SetStatistics _,
                     CatalogChange.RequestRewrite _,
+                    CatalogChange.DiscardMissingValues _,
                     CatalogChange.TrimHistory _,
                     CatalogChange.CoarsenHistory _,
                     CatalogChange.RetainFiles _,

@@ -62,6 +62,10 @@ public record ColumnDefinition(
         return new ColumnDefinition(id, name, type, isNullable, newDefaultSql, missingValue, isInterim);
     }
 
+    ColumnDefinition withoutMissingValue() {
+        return new ColumnDefinition(id, name, type, isNullable, defaultSql, null, isInterim);
+    }
+
     public ColumnDefinition withNullable(boolean acceptsNull) {
         return new ColumnDefinition(id, name, type, acceptsNull, defaultSql, missingValue, isInterim);
     }

@@ -10,6 +10,7 @@ import gangway.expression.value.ValueErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,23 @@ public record TableDefinition(
                 newClusterKeys,
                 constraints,
                 sequences);
+    }
+
+    /** Returns the same version, without the missing values of the columns whose ids match {@code isUnused}. */
+    public TableDefinition discardMissingValues(IntPredicate isUnused) {
+        List<ColumnDefinition> newColumns = columns.stream()
+                .map(column -> isUnused.test(column.id()) ? column.withoutMissingValue() : column)
+                .toList();
+        return new TableDefinition(
+                id, name, newColumns, distribution, schemaVersion, nextColumnId, clusterKeys, constraints, sequences);
+    }
+
+    /** Returns this version without the missing values that {@code later} has discarded. Both read the same rows from its files. */
+    public TableDefinition followDiscards(TableDefinition later) {
+        return columns.stream().allMatch(column -> column.missingValue() == null)
+                ? this
+                : discardMissingValues(columnId -> later.getColumnIndex(columnId) >= 0
+                        && later.getColumn(columnId).missingValue() == null);
     }
 
     public int getColumnIndex(int columnId) {

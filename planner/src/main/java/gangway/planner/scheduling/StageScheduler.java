@@ -137,7 +137,7 @@ public final class StageScheduler {
         if (write == null) {
             addDraft(source, plan);
         } else {
-            addTable(write.table(), write.table()::equals);
+            addWrittenTable(write.table());
             addWriteDrafts(
                     plan,
                     WriteStages.create(
@@ -149,13 +149,13 @@ public final class StageScheduler {
 
     /** Schedules a write whose last stage assigns the shards itself. */
     public DistributedPlan scheduleAssignedRows(BoundPlan plan, WriteTemplate write) {
-        addTable(write.table(), write.table()::equals);
+        addWrittenTable(write.table());
         return requireNonNull(scheduleWriteStages(plan, WriteStages.createForAssignedRows(plan, write)))
                 .plan();
     }
 
     private @Nullable Schedule scheduleWrite(BoundPlan plan, WriteTemplate write, BitSet insertedShards) {
-        addTable(write.table(), write.table()::equals);
+        addWrittenTable(write.table());
         return scheduleWriteStages(plan, WriteStages.create(plan, write, insertedShards, layout));
     }
 
@@ -216,6 +216,10 @@ public final class StageScheduler {
             skippedShards.add(new ScanAssignment(scanId, table.id(), emptyShards));
         }
         return new ShardAccess(scanId, table, shards);
+    }
+
+    private void addWrittenTable(TableDefinition table) {
+        addTable(table, current -> table.followDiscards(current).equals(current));
     }
 
     private void addTable(TableDefinition table, Predicate<TableDefinition> isCompatible) {

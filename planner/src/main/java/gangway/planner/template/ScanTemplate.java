@@ -90,7 +90,7 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
         return current.equals(table)
                 || (current.name().equals(table.name())
                         && current.distribution().equals(table.distribution())
-                        && table.columns().stream()
+                        && table.followDiscards(current).columns().stream()
                                 .filter(column -> columns.stream().anyMatch(scanned -> scanned.id() == column.id()))
                                 .allMatch(current.columns()::contains));
     }
