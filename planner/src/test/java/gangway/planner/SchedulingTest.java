@@ -74,7 +74,7 @@ class SchedulingTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 64, 1000})
     void spreadsLargeScanEvenly(int workerCount) {
-        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
+        FakeCatalog catalog = createCharges(workerCount, 10_000_000);
         int shardCount = catalog.getTable("charges").getShardCount();
 
         DistributedPlan plan = catalog.planQuery(planner, "SELECT amount FROM charges");
@@ -86,6 +86,13 @@ class SchedulingTest {
                 .hasSize(shardCount)
                 .doesNotHaveDuplicates();
         assertThat(plan.vector().runs()).hasSize(1);
+    }
+
+    @Test
+    void combinesTheShortTasksOfAWideScanOnIdleWorkers() {
+        DistributedPlan plan = createCharges(1000, 80_000).planQuery(planner, "SELECT avg(amount) FROM charges");
+
+        assertThat(plan.stages()).extracting(stage -> stage.workers().length).containsExactly(334, 1);
     }
 
     @Test
@@ -175,9 +182,9 @@ class SchedulingTest {
 
     @Test
     void mergesWideGatherInTree() {
-        DistributedPlan plan = FakeCatalog.createFreight(400).planQuery(planner, "SELECT avg(amount) FROM charges");
+        DistributedPlan plan = createCharges(900, 50_000_000).planQuery(planner, "SELECT avg(amount) FROM charges");
 
-        assertThat(plan.stages()).extracting(stage -> stage.workers().length).containsExactly(400, 20, 1);
+        assertThat(plan.stages()).extracting(stage -> stage.workers().length).containsExactly(900, 30, 1);
         assertThat(plan.stages().get(1).root())
                 .isInstanceOfSatisfying(
                         Aggregate.class,
@@ -422,7 +429,7 @@ class SchedulingTest {
 
     @Test
     void givesMoreThreadsToTheTaskOfALargeShard() {
-        FakeCatalog catalog = FakeCatalog.createFreight(64);
+        FakeCatalog catalog = createCharges(64, 400_000);
         catalog.setShardRowCount("charges", 9, 4_000_000);
 
         DistributedPlan plan = catalog.planQuery(planner, "SELECT max(amount * amount) FROM charges");
@@ -465,7 +472,7 @@ class SchedulingTest {
 
     @Test
     void movesShardsOnlyFromWorkersWithLongDelay() {
-        FakeCatalog catalog = FakeCatalog.createFreight(64);
+        FakeCatalog catalog = createCharges(64, 1_000_000);
         BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
 
         DistributedPlan plan =
@@ -597,6 +604,14 @@ class SchedulingTest {
                         .tasks())
                 .hasSize(1);
         assertThat(Planner.planCopy(table, target).getRootStage().workers()).hasSize(64);
+    }
+
+    private static FakeCatalog createCharges(int workerCount, long rowsPerShard) {
+        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
+        for (int shard = 0; shard < catalog.getTable("charges").getShardCount(); shard++) {
+            catalog.setShardRowCount("charges", shard, rowsPerShard);
+        }
+        return catalog;
     }
 
     private static FakeCatalog createFacts(int workerCount, long rowCount) {

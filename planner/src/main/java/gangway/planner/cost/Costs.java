@@ -11,8 +11,11 @@ public final class Costs {
     /** An exchange with more tasks than this on either side may go through a forwarding stage. */
     private static final int MAX_DIRECT_PEER_COUNT = 128;
 
-    /** Beyond this cluster size, the buffers of connections between all workers would waste memory. */
-    public static final int MAX_FULL_MESH_WORKER_COUNT = 512;
+    /** A single consumer would take longer for more streams than a forwarding stage does. */
+    public static final int MAX_DIRECT_GATHER_WIDTH = 512;
+
+    /** Up to this cluster size, all workers connect to each other in advance. Each peer takes a TLS handshake and 8 KB of heap. */
+    public static final int MAX_FULL_MESH_WORKER_COUNT = 1024;
 
     /** The most work that a task gets in order to save other tasks. A query may outlast the load that justified it. */
     public static final double MAX_COMBINED_WORK = 250_000_000;
@@ -25,6 +28,9 @@ public final class Costs {
 
     /** The work of a stream with one message, on both sides and with TLS. See journal/wide-exchanges.md. */
     private static final double STREAM_WORK = 200_000;
+
+    /** The time for which each worker of a query delays it, because one coordinator sends all start messages and reads all reports. */
+    private static final double FAN_OUT_WORK = 100_000;
 
     /**
      * The work of TCP and TLS between hosts, on both sides, for each byte of the rows' estimated size. It was measured on the same
@@ -121,7 +127,7 @@ public final class Costs {
                     Math.min(producerCount, sideLength),
                     Math.min(consumerCount, sideLength));
             double forwardedWork = 4 * transferWork + EXPECTED_OVERHEAD_FRACTION * overhead;
-            work = width > MAX_FULL_MESH_WORKER_COUNT ? forwardedWork : Math.min(work, forwardedWork);
+            work = width > MAX_DIRECT_GATHER_WIDTH ? forwardedWork : Math.min(work, forwardedWork);
         }
         double sideWork = work / 2;
         return weighWork(sideWork, 1.0 / producerCount)
@@ -155,12 +161,13 @@ public final class Costs {
     }
 
     /**
-     * Returns whether three such tasks should become one. On idle workers, the streams that it saves must make up for its length. On
-     * busy ones, a task of length t costs {@code t * (backlogNanos + t / 2)}, which is its part of the sum of all waits.
+     * Returns whether three of {@code taskCount} such tasks should become one. On idle workers, the streams and the coordinator's messages
+     * that it saves must make up for its length. On busy ones, a task of length t costs {@code t * (backlogNanos + t / 2)}, which is its
+     * part of the sum of all waits.
      */
-    public static boolean shouldCombineTasks(double taskWork, int streamCount, double backlogNanos) {
+    public static boolean shouldCombineTasks(double taskWork, int taskCount, int streamCount, double backlogNanos) {
         return 2 * taskWork <= MAX_COMBINED_WORK
-                && (3 * taskWork < STREAM_WORK * streamCount
+                && (3 * taskWork < Math.max(STREAM_WORK * streamCount, FAN_OUT_WORK * taskCount)
                         || 3 * taskWork * taskWork < 2 * backlogNanos * estimateTaskOverhead(taskWork, streamCount));
     }
 

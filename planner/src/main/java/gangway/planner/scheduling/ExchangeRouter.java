@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * along its producer's row of the {@link WorkerGrid}, and from there along its consumer's column.
  */
 final class ExchangeRouter {
-    /** A single producer or consumer would take longer for more streams than a forwarding stage does. */
+    /** A single producer would take longer for more streams than a forwarding stage does. */
     private static final int MAX_DIRECT_WIDTH = 256;
 
     /** From this many producers on, forwarders can discard most of the rows on their way to a top-N. */
@@ -30,9 +30,6 @@ final class ExchangeRouter {
 
     /** The direct streams of many wider exchanges would in time connect all pairs of workers. */
     private static final int MAX_DIRECT_WIDTH_WITHOUT_MESH = 64;
-
-    /** Without a mesh, direct streams may need new connections, so they must cost this many times less than forwarding. */
-    private static final double MAX_RATIO_WITHOUT_MESH = 1.5;
 
     private final WorkerGrid grid;
 
@@ -60,20 +57,18 @@ final class ExchangeRouter {
         double transferWork = Costs.estimateTransfer(producer.template.rowCount(), producer.template.rowBytes());
         double copyWork = 2 * transferWork
                 + Costs.estimateNetworkWork(producer.template.rowCount() * producer.template.rowBytes());
-        double maxRatio = getMaxForwardingRatio(producers.length, consumers.length);
-        boolean isRequired = Double.isInfinite(maxRatio)
+        boolean isRequired = requiresForwarding(producers.length, consumers.length)
                 || (reader instanceof TopN
                         && consumers.length == 1
                         && producers.length >= MIN_MERGE_TREE_WIDTH
                         && transferWork > Costs.MAX_COMBINED_WORK);
-        if (isRequired
-                || Costs.estimateForwardingRatio(copyWork, producers.length, consumers.length, 1, 1) < maxRatio) {
+        if (isRequired || Costs.estimateForwardingRatio(copyWork, producers.length, consumers.length, 1, 1) < 1) {
             List<int[]> rows = grid.groupByRow(producers);
             List<int[]> columns = grid.groupByColumn(consumers);
             if (isRequired
                     || Costs.estimateForwardingRatio(
                                     copyWork, producers.length, consumers.length, rows.size(), columns.size())
-                            < maxRatio) {
+                            < 1) {
                 StageDraft forwarder = new StageDraft(new StageTemplate(
                         createForwardingRoot(producer, reader, consumers.length == 1),
                         producer.template.output(),
@@ -92,19 +87,13 @@ final class ExchangeRouter {
         return null;
     }
 
-    /** Returns how much forwarding may cost, relative to the direct streams that it replaces. */
-    private double getMaxForwardingRatio(int producerCount, int consumerCount) {
-        int width = Math.max(producerCount, consumerCount);
-        boolean hasSingleTask = Math.min(producerCount, consumerCount) == 1;
-        if (grid.getWorkerCount() <= Costs.MAX_FULL_MESH_WORKER_COUNT) {
-            return hasSingleTask && width > MAX_DIRECT_WIDTH ? Double.POSITIVE_INFINITY : 1;
+    /** Returns whether direct streams are ruled out, whatever they cost. */
+    private boolean requiresForwarding(int producerCount, int consumerCount) {
+        if (grid.getWorkerCount() > Costs.MAX_FULL_MESH_WORKER_COUNT) {
+            return Math.max(producerCount, consumerCount) > MAX_DIRECT_WIDTH_WITHOUT_MESH;
         }
-        if (width <= MAX_DIRECT_WIDTH_WITHOUT_MESH) {
-            return 1;
-        }
-        return hasSingleTask || grid.getWorkerCount() > WorkerGrid.MAX_CONNECTED_WORKER_COUNT
-                ? Double.POSITIVE_INFINITY
-                : MAX_RATIO_WITHOUT_MESH;
+        return (producerCount == 1 && consumerCount > MAX_DIRECT_WIDTH)
+                || (consumerCount == 1 && producerCount > Costs.MAX_DIRECT_GATHER_WIDTH);
     }
 
     private void connectSteps(StageDraft producer, StageDraft forwarder, List<int[]> rows, List<int[]> columns) {

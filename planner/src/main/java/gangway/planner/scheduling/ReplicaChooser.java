@@ -72,8 +72,9 @@ final class ReplicaChooser {
                                 .mapToDouble(partition -> workByPartition[partition])
                                 .toArray())
                 * Math.ceilDiv(activePartitions.length, candidateCount);
-        int streamCount = isShuffled ? Math.min(candidateCount, activePartitions.length) : 1;
-        if (Costs.shouldCombineTasks(taskWork, streamCount, loads.getBacklogNanos())) {
+        int taskCount = Math.min(candidateCount, activePartitions.length);
+        int streamCount = isShuffled ? taskCount : 1;
+        if (Costs.shouldCombineTasks(taskWork, taskCount, streamCount, loads.getBacklogNanos())) {
             double taskOverhead = Costs.estimateTaskOverhead(taskWork, streamCount);
             return new PartitionCombiner(candidatesByPartition, workByPartition, taskOverhead, loads)
                     .assignPartitions(rotation);

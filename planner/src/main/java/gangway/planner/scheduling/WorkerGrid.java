@@ -1,6 +1,7 @@
 package gangway.planner.scheduling;
 
 import com.google.common.primitives.Ints;
+import gangway.planner.cost.Costs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -15,9 +16,6 @@ import java.util.stream.Collectors;
  * use the same grid, so each of N workers keeps connections to about 2 * sqrt(N) others.
  */
 public final class WorkerGrid {
-    /** Up to this cluster size, any two workers may have a stream. Each connection takes a TLS handshake and some heap on both sides. */
-    static final int MAX_CONNECTED_WORKER_COUNT = 1024;
-
     private final int[] liveWorkers;
     private final Set<Integer> avoidedWorkers;
     private final int sideLength;
@@ -30,7 +28,7 @@ public final class WorkerGrid {
 
     /** Returns the number of columns that restrict the streams of wide exchanges, which is 1 if any two workers may have one. */
     public int getPeerColumnCount() {
-        return liveWorkers.length <= MAX_CONNECTED_WORKER_COUNT ? 1 : sideLength;
+        return liveWorkers.length <= Costs.MAX_FULL_MESH_WORKER_COUNT ? 1 : sideLength;
     }
 
     /** Returns whether wide exchanges may have streams between the two workers. */
