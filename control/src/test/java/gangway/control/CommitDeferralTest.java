@@ -82,6 +82,18 @@ final class CommitDeferralTest {
         assertThat(isCompleted(requestId)).isTrue();
     }
 
+    @Test
+    void releasesSnapshotInEntryOfNextCommand() {
+        long pinId = coordinator.controller.allocateId();
+        coordinator.performEffects(coordinator.controller.pinSnapshot(pinId));
+        cluster.entryCount = 0;
+
+        coordinator.performEffects(coordinator.controller.releaseSnapshot(pinId));
+        coordinator.createTeam("next", ControlFixture.createLimit(8));
+
+        assertThat(cluster.entryCount).isEqualTo(1);
+    }
+
     private static QueryRequest createRecordedRead(String team) {
         Actor actor = new Actor(team, "ana", 0, false, "127.0.0.1");
         return ControlFixture.createRequest(team, null, false, false)

@@ -34,6 +34,10 @@ final class CommitDeferral {
                 continue;
             }
             for (Command command : batch.commands()) {
+                if (command instanceof Command.ReleaseSnapshot) {
+                    // Nobody awaits it, and the commit that follows it would otherwise wait for its entry.
+                    continue;
+                }
                 if (isConfirmedSuccess(command)) {
                     isAwaited |= state.isAwaitingReleases();
                 } else if (joinsQueue(command, state)
