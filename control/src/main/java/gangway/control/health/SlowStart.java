@@ -1,5 +1,6 @@
 package gangway.control.health;
 
+import com.google.common.collect.Maps;
 import gangway.control.catalog.Worker;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,9 @@ final class SlowStart {
     /** A warm-up that takes longer competes with writes or other processes, and may never end. */
     static final long MAX_WARM_UP_MILLIS = 180_000;
 
+    /** The time from a registration until the report of its warm-up has arrived. */
+    static final long REPORT_DELAY_MILLIS = 3_000;
+
     /** If more than one worker in this many is new, the others cannot take their load. */
     private static final int WORKERS_PER_NEW_WORKER = 8;
 
@@ -28,11 +32,16 @@ final class SlowStart {
     private record NewWorker(long registrationMillis, long startMillis) {}
 
     private final Map<Integer, NewWorker> newWorkersByIndex = new HashMap<>();
+    private final long reportDelayMillis;
     private Set<Integer> warmingWorkers = Set.of();
     private int workerCount;
 
     /** The highest registration index of the workers seen so far, or 0 if there were none. */
     private long lastRegistrationIndex;
+
+    SlowStart(boolean expectsWarmUps) {
+        reportDelayMillis = expectsWarmUps ? REPORT_DELAY_MILLIS : 0;
+    }
 
     /** Records the workers that have registered since the previous call. The first workers seen count as warm. */
     synchronized void updateWorkers(List<Worker> workers, long nowMillis) {
@@ -81,12 +90,18 @@ final class SlowStart {
     }
 
     private boolean isAwaitingWarmUp(int workerIndex, NewWorker worker, long nowMillis) {
-        return warmingWorkers.contains(workerIndex) && nowMillis - worker.registrationMillis() < MAX_WARM_UP_MILLIS;
+        return nowMillis - worker.registrationMillis()
+                < (warmingWorkers.contains(workerIndex) ? MAX_WARM_UP_MILLIS : reportDelayMillis);
     }
 
     private void advanceTime(long nowMillis) {
         // After a start of the whole cluster, the workers that finish last are no colder than the others.
-        if (warmingWorkers.size() > Math.ceilDiv(workerCount, WORKERS_PER_WARMING_WORKER)
+        int unreportedCount = Maps.filterEntries(
+                        newWorkersByIndex,
+                        entry -> !warmingWorkers.contains(entry.getKey())
+                                && isAwaitingWarmUp(entry.getKey(), entry.getValue(), nowMillis))
+                .size();
+        if (warmingWorkers.size() + unreportedCount > Math.ceilDiv(workerCount, WORKERS_PER_WARMING_WORKER)
                 || workerCount < WORKERS_PER_WARMING_WORKER) {
             newWorkersByIndex.clear();
         }

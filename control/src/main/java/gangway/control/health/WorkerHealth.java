@@ -25,12 +25,21 @@ public final class WorkerHealth {
 
     private final Map<Integer, Long> suspicionExpiriesByWorker = new ConcurrentHashMap<>();
     private final StragglerDetector stragglerDetector = new StragglerDetector();
-    private final SlowStart slowStart = new SlowStart();
+    private final SlowStart slowStart;
     private final WorkerDelays delays = new WorkerDelays();
     private final DiscardBudget discardBudget = new DiscardBudget();
     private volatile ClusterHealth clusterHealth = ClusterHealth.HEALTHY;
     private volatile Set<Integer> brokenLinks = Set.of();
     private volatile Set<Integer> slowWorkers = Set.of();
+
+    public WorkerHealth() {
+        this(/* expectsWarmUps= */ false);
+    }
+
+    /** With {@code expectsWarmUps}, plans avoid a new worker even before it has reported its warm-up. */
+    public WorkerHealth(boolean expectsWarmUps) {
+        slowStart = new SlowStart(expectsWarmUps);
+    }
 
     public void setClusterHealth(ClusterHealth health, long nowMillis) {
         if (!clusterHealth.unreachableWorkers().containsAll(health.unreachableWorkers())

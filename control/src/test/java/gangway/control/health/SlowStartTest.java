@@ -2,6 +2,7 @@ package gangway.control.health;
 
 import static gangway.control.health.SlowStart.DURATION_MILLIS;
 import static gangway.control.health.SlowStart.MAX_WARM_UP_MILLIS;
+import static gangway.control.health.SlowStart.REPORT_DELAY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.Worker;
@@ -15,7 +16,7 @@ class SlowStartTest {
     private static final int WORKER_COUNT = 16;
     private static final int PLAN_COUNT = 1000;
 
-    private final SlowStart slowStart = new SlowStart();
+    private SlowStart slowStart = new SlowStart(/* expectsWarmUps= */ false);
     private final Random random = new Random(1);
 
     @Test
@@ -47,6 +48,15 @@ class SlowStartTest {
         slowStart.setWarmingWorkers(Set.of(1, 2, 3, 4), 4 * DURATION_MILLIS);
         assertThat(slowStart.isAwaitingWarmUp(0, 4 * DURATION_MILLIS)).isFalse();
         assertThat(countPlansWithFirstWorker(9 * DURATION_MILLIS / 2)).isBetween(200L, 300L);
+    }
+
+    @Test
+    void avoidsARestartedRackBeforeItsReportsArrive() {
+        slowStart = new SlowStart(/* expectsWarmUps= */ true);
+        updateWorkers(0);
+        updateWorkers(5);
+        assertThat(countPlansWithFirstWorker(REPORT_DELAY_MILLIS - 1)).isZero();
+        assertThat(countPlansWithFirstWorker(REPORT_DELAY_MILLIS)).isEqualTo(PLAN_COUNT);
     }
 
     @Test

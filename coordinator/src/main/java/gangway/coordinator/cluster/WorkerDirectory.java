@@ -36,7 +36,7 @@ public final class WorkerDirectory {
     private final Supplier<Catalog> catalog;
     private final LinkMonitor links;
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
-    private final WorkerHealth health = new WorkerHealth();
+    private final WorkerHealth health = new WorkerHealth(WarmUpScript.IS_ENABLED);
     private final boolean usesTls;
 
     /** Confined to the timer. */
