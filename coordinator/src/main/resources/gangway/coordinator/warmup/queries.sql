@@ -124,7 +124,48 @@ WHERE f.day >= date '2020-10-0:n' AND (f.amount < t.average OR f.note IS NOT NUL
 SELECT p.first_day, count(*), max(f.code) FROM facts f
 JOIN periods p ON p.state = f.state AND f.started_at::date BETWEEN p.first_day AND p.first_day + 9 WHERE f.quantity < :n00 GROUP BY 1
 
+SELECT f.state, count(*), sum(f.amount - coalesce(d.total, 0)), count(DISTINCT f.owner_id)
+FROM facts f LEFT JOIN (SELECT fact_id, sum(amount) AS total FROM details WHERE ordinal <= :n GROUP BY 1) AS d USING (fact_id)
+WHERE f.quantity > :n00 AND f.amount > coalesce(d.total, 0) GROUP BY 1 ORDER BY 1
+
+SELECT f.fact_id, f.owner_id, f.code, sum(round(d.amount * 1.:n, 2)), count(*) FROM facts f JOIN details d USING (fact_id)
+WHERE f.day >= date '2020-0:n-01' AND NOT f.is_marked GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1 LIMIT 2000
+
+SELECT f.state, count(*), max(e.reading) FROM events e JOIN facts f ON f.started_at = e.time
+WHERE f.day > date '2020-0:n-01' AND f.quantity <> :n GROUP BY 1 ORDER BY 1
+
+SELECT v.level, count(*), sum(f.amount * v.factor) FROM facts f
+JOIN versions v ON v.owner_id = f.owner_id AND f.day >= v.first_day AND (v.end_day IS NULL OR f.day < v.end_day)
+WHERE extract(isodow FROM f.day) <= 4 + :n AND extract(year FROM f.day) = 2020 GROUP BY 1 ORDER BY 1
+
+SELECT f.code, f.note, k.name, p.factor FROM facts f LEFT JOIN kinds k ON k.kind_id = f.kind_id AND k.is_special
+LEFT JOIN periods p ON p.state = f.state AND f.day >= p.first_day AND f.day < coalesce(p.end_day, date '9999-12-31')
+WHERE f.owner_id IN (:n, 1:n) AND f.code > 'K-:n' AND f.note !~ '.*no. [0-9]+:n.*' ORDER BY f.day DESC, f.fact_id LIMIT 50
+
+SELECT o.owner_id, o.name, (SELECT max(f.day) FROM facts f WHERE f.owner_id = o.owner_id AND f.is_marked) FROM owners o
+WHERE o.level = :n AND o.name NOT IN (SELECT code FROM events WHERE time < timestamp '2020-02-0:n')
+ORDER BY o.budget DESC NULLS LAST, 1 LIMIT 100
+
+SELECT e.tag, count(*), count(DISTINCT e.source_id) FROM events e LEFT JOIN details d ON d.fact_id = e.fact_id AND d.type = e.type
+WHERE d.fact_id IS NULL AND e.reading IS NOT NULL AND (e.source_id, e.time) > (:n, timestamp '2020-01-01') GROUP BY 1 ORDER BY 2, 1 LIMIT 30
+
+-- Queries that are read twice.
+WITH totals AS (SELECT owner_id, date_trunc('month', day) AS month, sum(amount) AS total FROM facts WHERE state <> 'S:n' GROUP BY 1, 2)
+SELECT a.owner_id, 100 * (a.total - b.total) / nullif(b.total, 0) FROM totals a
+JOIN totals b ON b.owner_id = a.owner_id AND b.month = a.month - interval '1 month' ORDER BY abs(a.total - b.total) DESC, 1 LIMIT 50
+
+WITH totals AS (SELECT code, sum(amount) AS total FROM facts WHERE day < date '2020-04-0:n' GROUP BY 1)
+SELECT bucket, count(*), sum(total) / (SELECT sum(total) FROM totals), stddev_pop(total), percentile_cont(0.9) WITHIN GROUP (ORDER BY total)
+FROM (SELECT total, ntile(10) OVER (ORDER BY total DESC, code) AS bucket FROM totals) AS t GROUP BY 1 ORDER BY 1
+
 -- Windows, sorts and set operations.
+SELECT fact_id, started_at, code, amount FROM facts WHERE quantity > :n ORDER BY started_at DESC, fact_id LIMIT 100
+
+SELECT type, previous_type, count(*), avg(extract(epoch FROM time - previous_time)) FROM (
+    SELECT type, time, lag(type) OVER w AS previous_type, lag(time) OVER w AS previous_time FROM events
+    WHERE time < timestamp '2020-06-0:n' WINDOW w AS (PARTITION BY fact_id ORDER BY time, source_id)) AS t
+WHERE previous_type <> type GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2
+
 SELECT * FROM (SELECT kind_id, code, rank() OVER (PARTITION BY kind_id ORDER BY amount DESC) AS position FROM facts) AS t
 WHERE position <= :n ORDER BY 1, 3, 2 LIMIT 500
 

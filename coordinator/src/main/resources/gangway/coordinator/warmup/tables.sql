@@ -10,6 +10,11 @@ SELECT 'S' || n % 5 AS state, date '2020-01-01' + n / 5 * 10 AS first_day,
     CASE WHEN n < 195 THEN date '2020-01-11' + n / 5 * 10 END AS end_day, (n * 7919 * 0.000001)::numeric(12, 6) AS factor
 FROM generate_series(0, 199) AS n
 
+CREATE TABLE versions DISTRIBUTED REPLICATED AS
+SELECT 1 + n / 6 AS owner_id, date '2020-01-01' + n % 6 * 60 AS first_day,
+    CASE WHEN n % 6 < 5 THEN date '2020-03-01' + n % 6 * 60 END AS end_day, n % 7 AS level, (n * 0.0007)::numeric(8, 4) AS factor
+FROM generate_series(0, 5999) AS n
+
 CREATE TABLE owners WITH (shards = 2) DISTRIBUTED BY (owner_id) AS
 SELECT n AS owner_id, CASE WHEN n % 9 = 0 THEN 'Éé' ELSE 'Owner with a' END || a AS name, 'region ' || a % 21 AS region,
     a % 4 AS level, nullif(n / 8, 0) AS parent_id, (a * 0.97)::numeric(14, 2) AS budget
