@@ -11,6 +11,7 @@ import gangway.coordinator.session.SessionStack;
 import gangway.coordinator.signon.SignOnProviders;
 import gangway.node.NodeConfig;
 import gangway.node.idle.IdleThrottle;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
@@ -18,8 +19,12 @@ import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -33,10 +38,19 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorWarmUp.class);
 
     /** Enough for code that runs once per statement to leave the interpreter and the profiling tier. */
-    private static final int ROUND_COUNT = 16;
+    private static final int ROUND_COUNT = 24;
 
     private static final Duration DELAY_PER_REAL_QUERY = Duration.ofMillis(20);
 
+    private static final int ROUNDS_PER_CACHE_CLEARING = 2;
+
+    /** Spreads the largest tables over all workers of the {@link FakeCluster}. */
+    private static final int SHARD_FACTOR = 16;
+
+    /** The fake workers ignore these rows, and report files of {@link SampleData}. */
+    private static final String FILL_SQL = "INSERT INTO %s SELECT n FROM generate_series(1, 100000) AS n";
+
+    private static final int CLIENT_COUNT = 8;
     private static final int QUERIES_PER_CONNECTION = 2;
     private static final int INSERTED_ROW_COUNT = 200;
 
@@ -66,13 +80,14 @@ public final class CoordinatorWarmUp implements AutoCloseable {
             throttle.awaitIdleCpu();
             SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {
-                for (List<String> queries : Lists.partition(listStatements(round), QUERIES_PER_CONNECTION)) {
+                // A first close finds none of its statements in the cache.
+                if (round % ROUNDS_PER_CACHE_CLEARING == 0) {
+                    coordinator.planner().clearCache();
+                }
+                for (List<String> queries :
+                        Lists.partition(listStatements(round), CLIENT_COUNT * QUERIES_PER_CONNECTION)) {
                     throttle.awaitIdleCpu();
-                    try (InProcessClient client = InProcessClient.connect(coordinator)) {
-                        for (String sql : queries) {
-                            client.runQuery(sql);
-                        }
-                    }
+                    runClients(coordinator, queries);
                 }
             }
             LOG.info("The warm-up finished");
@@ -80,6 +95,26 @@ public final class CoordinatorWarmUp implements AutoCloseable {
             LOG.info("The warm-up ended early, because the coordinator is stopping or was busy");
         } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError exception) {
             LOG.warn("The warm-up failed, so the first queries will be slower", exception);
+        }
+    }
+
+    /** Runs {@code queries} on concurrent connections, so that some of their tickets queue. */
+    static void runClients(SessionStack coordinator, List<String> queries)
+            throws InterruptedException, ExecutionException {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Callable<Boolean>> clients =
+                    Lists.transform(Lists.partition(queries, QUERIES_PER_CONNECTION), statements -> () -> {
+                        try (InProcessClient client = InProcessClient.connect(coordinator)) {
+                            client.runQuery("SET application_name = 'warm-up'");
+                            for (String sql : statements) {
+                                client.runQuery(sql);
+                            }
+                        }
+                        return true;
+                    });
+            for (Future<Boolean> result : executor.invokeAll(clients)) {
+                result.get();
+            }
         }
     }
 
@@ -106,16 +141,29 @@ public final class CoordinatorWarmUp implements AutoCloseable {
                 endpoint,
                 /* clientCredentials= */ null,
                 ResultCache.Options.OFF,
-                /* recordsHistory= */ false,
+                /* recordsHistory= */ true,
                 SignOnProviders.NONE);
         resources.register(coordinator::close);
         ControlPlane controlPlane = coordinator.queries().getControlPlane();
         for (TableDefinition table : tables) {
-            CatalogChange creation =
-                    controlPlane.synchronizeCatalog().get().planTableCreation(table, User.ADMINISTRATOR_NAME);
+            CatalogChange creation = controlPlane
+                    .synchronizeCatalog()
+                    .get()
+                    .planTableCreation(multiplyShards(table), User.ADMINISTRATOR_NAME);
             controlPlane.commitTransaction(List.of(creation), List.of()).get();
         }
+        runClients(coordinator, Lists.transform(tables, table -> FILL_SQL.formatted(table.name().name())));
         return coordinator;
+    }
+
+    private static TableDefinition multiplyShards(TableDefinition table) {
+        return table.distribution() instanceof Distribution.Hashed hashed
+                ? new TableDefinition(
+                        table.id(),
+                        table.name(),
+                        table.columns(),
+                        new Distribution.Hashed(hashed.columnIds(), SHARD_FACTOR * hashed.shardCount()))
+                : table;
     }
 
     @Override

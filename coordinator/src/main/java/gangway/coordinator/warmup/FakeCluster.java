@@ -3,7 +3,6 @@ package gangway.coordinator.warmup;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import gangway.columnar.Batch;
 import gangway.columnar.BatchEncoder;
 import gangway.columnar.DataType;
 import gangway.control.catalog.WorkerIdentity;
@@ -14,9 +13,6 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.WorkerGrant;
-import gangway.expression.SessionValues;
-import gangway.expression.text.TextCodec;
-import gangway.expression.value.DateTimes;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
 import gangway.plan.OperatorStatistics;
@@ -39,12 +35,13 @@ import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
-/** The peers of a coordinator's warm-up: a manager without a log, and workers that answer any plan with constant rows. Thread-safe. */
+/** The peers of a coordinator's warm-up: a manager without a log, and workers that answer any plan with sample rows. Thread-safe. */
 final class FakeCluster implements AutoCloseable {
-    private static final int WORKER_COUNT = 4;
+    /** The code that runs for each worker of a query is most of a coordinator's work in a large cluster. */
+    private static final int WORKER_COUNT = 32;
+
     private static final int RESULT_ROW_COUNT = 50;
 
     private final ManagerController manager = new ManagerController("warm-up", _ -> {}, Runnable::run);
@@ -101,9 +98,9 @@ final class FakeCluster implements AutoCloseable {
     private static QueryReport createReport(StartQuery start) {
         List<TaskReport> tasks = new ArrayList<>();
         StreamData result = null;
+        SharedPlan plan = SharedPlan.CODEC.decode(start.encodedPlan());
         for (TaskAssignment task : start.tasks()) {
-            PlanNode root =
-                    SharedPlan.CODEC.decode(start.encodedPlan()).stageRoots().get(task.stageId());
+            PlanNode root = plan.stageRoots().get(task.stageId());
             tasks.add(new TaskReport(
                     task.stageId(),
                     1,
@@ -114,7 +111,7 @@ final class FakeCluster implements AutoCloseable {
                     0,
                     0,
                     listScans(task, root),
-                    null,
+                    root instanceof PlanNode.TableWrite write ? SampleData.createWrite(task, write.table()) : null,
                     List.of(OperatorStatistics.NONE),
                     null));
             if (Ints.contains(task.output().peerIndexes(), StreamId.COORDINATOR)) {
@@ -137,11 +134,7 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private static StreamData createResult(WorkerGrant grant, TaskAssignment task, List<DataType> types) {
-        List<Object> row = types.stream()
-                .map(type -> TextCodec.forType(type, SessionValues.DEFAULT)
-                        .parseValue(DateTimes.hasInfinity(type.kind()) ? "2020-01-02 03:04:05" : "1"))
-                .toList();
-        byte[] page = new BatchEncoder().encodeBatch(Batch.fromRows(types, Collections.nCopies(RESULT_ROW_COUNT, row)));
+        byte[] page = new BatchEncoder().encodeBatch(SampleData.createBatch(types, RESULT_ROW_COUNT));
         StreamId id = new StreamId(grant.grantIndex(), 0, task.stageId(), grant.workerIndex(), StreamId.COORDINATOR);
         return new StreamData(id, 0, List.of(page), RESULT_ROW_COUNT, new EndMarker(1, RESULT_ROW_COUNT));
     }

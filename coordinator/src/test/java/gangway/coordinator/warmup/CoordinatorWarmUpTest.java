@@ -25,10 +25,8 @@ final class CoordinatorWarmUpTest {
             SessionStack coordinator = CoordinatorWarmUp.startTemporaryCoordinator(
                     NodeConfig.createLocal("host", directory, List.of(), 0), statements.listTables(), resources);
 
+            CoordinatorWarmUp.runClients(coordinator, CoordinatorWarmUp.listStatements(0));
             try (InProcessClient client = InProcessClient.connect(coordinator)) {
-                for (String sql : CoordinatorWarmUp.listStatements(0)) {
-                    client.runQuery(sql);
-                }
                 assertThatThrownBy(() -> client.runQuery("TABLE missing")).hasMessageContaining("42P01");
                 // A coordinator that stops during its warm-up terminates this session in the same way.
                 assertThatThrownBy(() -> {
