@@ -37,6 +37,9 @@ public final class CompilerDeferral {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(30);
+    private static final String RUNNABLE_STATE = "R";
+
     /** The index in {@code /proc/PID/task/TID/stat}, counted from the field after the thread's name. */
     private static final int USER_TICKS_INDEX = 11;
 
@@ -51,6 +54,27 @@ public final class CompilerDeferral {
                     .daemon()
                     .start(() -> lowerPriority(C2_THREAD_NAME_PREFIX, INITIAL_CPU_TIME));
         }
+    }
+
+    /** Waits until C2 has nothing to compile, if it has a low priority. A warm-up would otherwise starve it. */
+    public static void awaitIdleCompiler() throws IOException, InterruptedException {
+        if (Boolean.getBoolean(ENABLING_PROPERTY)) {
+            awaitIdleThread(C2_THREAD_NAME_PREFIX);
+        }
+    }
+
+    /** A thread also sleeps at a safepoint or a lock, so it counts as idle only if it has used no CPU time since the previous poll. */
+    static void awaitIdleThread(String namePrefix) throws IOException, InterruptedException {
+        Path threadDirectory = findThreadDirectory(namePrefix);
+        if (threadDirectory == null) {
+            return;
+        }
+        Duration previousCpuTime;
+        do {
+            previousCpuTime = readUserCpuTime(threadDirectory);
+            Thread.sleep(IDLE_POLL_INTERVAL);
+        } while (readStatusFields(threadDirectory).getFirst().equals(RUNNABLE_STATE)
+                || !readUserCpuTime(threadDirectory).equals(previousCpuTime));
     }
 
     /** Returns once the thread whose name starts with {@code namePrefix} has used {@code initialCpuTime}, or at once if there is none. */
@@ -86,7 +110,7 @@ public final class CompilerDeferral {
                 Long.parseLong(readStatusFields(threadDirectory).get(USER_TICKS_INDEX)));
     }
 
-    /** A JVM with up to three processors has one C2 thread, which never ends. */
+    /** A JVM with two compiler threads has one for C2, which never ends. */
     static @Nullable Path findThreadDirectory(String namePrefix) throws IOException {
         try (DirectoryStream<Path> directories = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path directory : directories) {

@@ -3,14 +3,20 @@ package gangway.worker.scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -67,29 +73,57 @@ final class CompilerDeferralTest {
     void launcherEnablesItForStandardWorkerOnOneCore(String profile, boolean isExpected) throws IOException {
         String coreIndex =
                 CompilerDeferral.readStatusFields(Path.of("/proc/thread-self")).get(PROCESSOR_INDEX);
+
+        assertThat(isEnabledByLauncher(List.of("taskset", "--cpu-list", coreIndex), profile)).isEqualTo(isExpected);
+    }
+
+    @Test
+    void launcherEnablesItForUnpinnedWorkerWithOneCore(@TempDir Path directory) throws IOException {
+        assumeThat(Runtime.getRuntime().availableProcessors()).isGreaterThan(1);
+        String config = Files.writeString(directory.resolve("worker.conf"), "name = w1\ncores = 1\n").toString();
+
+        assertThat(isEnabledByLauncher(List.of(), "standard", "--cores", "1")).isTrue();
+        assertThat(isEnabledByLauncher(List.of("env", "GANGWAY_CORES=1"), "standard")).isTrue();
+        assertThat(isEnabledByLauncher(List.of(), "standard", "--config", config)).isTrue();
+        assertThat(isEnabledByLauncher(List.of(), "standard", "--config", config, "--cores=16")).isFalse();
+    }
+
+    @Test
+    @Timeout(120)
+    void waitsUntilThreadIsIdle() throws IOException, InterruptedException {
+        CompletableFuture<Boolean> hasStarted = new CompletableFuture<>();
+        CompletableFuture<Boolean> mayEnd = new CompletableFuture<>();
+        AtomicBoolean hasComputed = new AtomicBoolean();
+        long endNanos = System.nanoTime() + Duration.ofMillis(500).toNanos();
+        Thread.ofPlatform().name("busy-compiler").daemon().start(() -> {
+            hasStarted.complete(true);
+            while (System.nanoTime() < endNanos) {
+                Thread.onSpinWait();
+            }
+            hasComputed.set(true);
+            var _ = mayEnd.join();
+        });
+        var _ = hasStarted.join();
+
+        CompilerDeferral.awaitIdleThread("busy-compiler");
+
+        assertThat(hasComputed).isTrue();
+        mayEnd.complete(true);
+    }
+
+    private static boolean isEnabledByLauncher(List<String> prefix, String profile, String... nodeOptions) throws IOException {
         String launcher =
                 Path.of(System.getProperty("gangway.home"), "bin", "run-node").toString();
-        ProcessBuilder builder = new ProcessBuilder(
-                        "taskset",
-                        "--cpu-list",
-                        coreIndex,
-                        launcher,
-                        "lib",
-                        "worker",
-                        profile,
-                        "-Xmx64m",
-                        "-Xms64m",
-                        "-XshowSettings:properties",
-                        "-version",
-                        "--")
-                .redirectErrorStream(true);
+        List<String> command = new ArrayList<>(prefix);
+        Collections.addAll(command, launcher, "lib", "worker", profile, "-Xmx64m", "-Xms64m", "-XshowSettings:properties", "-version", "--");
+        Collections.addAll(command, nodeOptions);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
 
         String output = new String(builder.start().getInputStream().readAllBytes(), UTF_8);
 
         assertThat(output).contains("java.home = ");
-        assertThat(output.contains(CompilerDeferral.ENABLING_PROPERTY + " = true"))
-                .isEqualTo(isExpected);
+        return output.contains(CompilerDeferral.ENABLING_PROPERTY + " = true");
     }
 
     @Test
