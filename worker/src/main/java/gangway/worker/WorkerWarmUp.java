@@ -10,6 +10,7 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.WarmUpScript;
 import gangway.transport.NodeAddress;
 import gangway.worker.heap.HeapPrefaulter;
+import gangway.worker.scheduler.CompilerDeferral;
 import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,8 +32,8 @@ final class WorkerWarmUp implements AutoCloseable {
     /** Most of the gain comes in the first two rounds. The others bring the code that runs once per task to C2. */
     private static final int ROUND_COUNT = 10;
 
-    /** The warm-up continues beside real queries that use less than half of the cores. */
-    private static final int DELAY_PER_REAL_CPU_TIME = 2;
+    /** The warm-up continues beside real queries that use less than a third of the cores. */
+    private static final int DELAY_PER_REAL_CPU_TIME = 3;
 
     private static final int PREFAULT_ROUND = 1;
     private static final double MIN_FREE_MEMORY_FRACTION = 0.25;
@@ -133,6 +134,7 @@ final class WorkerWarmUp implements AutoCloseable {
                 while (round == PREFAULT_ROUND && heap.prefaultNextPages()) {
                     throttle.awaitIdleCpu();
                 }
+                CompilerDeferral.awaitIdleCompiler();
             }
             LOG.info("The warm-up finished after {} ms", NodeTimer.readClockMillis() - startMillis);
         } catch (InterruptedException | TimeoutException _) {

@@ -152,7 +152,9 @@ public final class CoordinatorWarmUp implements AutoCloseable {
                     .planTableCreation(multiplyShards(table), User.ADMINISTRATOR_NAME);
             controlPlane.commitTransaction(List.of(creation), List.of()).get();
         }
-        runClients(coordinator, Lists.transform(tables, table -> FILL_SQL.formatted(table.name().name())));
+        runClients(
+                coordinator,
+                Lists.transform(tables, table -> FILL_SQL.formatted(table.name().name())));
         return coordinator;
     }
 

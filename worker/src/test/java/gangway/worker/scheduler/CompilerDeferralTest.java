@@ -74,18 +74,23 @@ final class CompilerDeferralTest {
         String coreIndex =
                 CompilerDeferral.readStatusFields(Path.of("/proc/thread-self")).get(PROCESSOR_INDEX);
 
-        assertThat(isEnabledByLauncher(List.of("taskset", "--cpu-list", coreIndex), profile)).isEqualTo(isExpected);
+        assertThat(isEnabledByLauncher(List.of("taskset", "--cpu-list", coreIndex), profile))
+                .isEqualTo(isExpected);
     }
 
     @Test
     void launcherEnablesItForUnpinnedWorkerWithOneCore(@TempDir Path directory) throws IOException {
         assumeThat(Runtime.getRuntime().availableProcessors()).isGreaterThan(1);
-        String config = Files.writeString(directory.resolve("worker.conf"), "name = w1\ncores = 1\n").toString();
+        String config = Files.writeString(directory.resolve("worker.conf"), "name = w1\ncores = 1\n")
+                .toString();
 
         assertThat(isEnabledByLauncher(List.of(), "standard", "--cores", "1")).isTrue();
-        assertThat(isEnabledByLauncher(List.of("env", "GANGWAY_CORES=1"), "standard")).isTrue();
-        assertThat(isEnabledByLauncher(List.of(), "standard", "--config", config)).isTrue();
-        assertThat(isEnabledByLauncher(List.of(), "standard", "--config", config, "--cores=16")).isFalse();
+        assertThat(isEnabledByLauncher(List.of("env", "GANGWAY_CORES=1"), "standard"))
+                .isTrue();
+        assertThat(isEnabledByLauncher(List.of(), "standard", "--config", config))
+                .isTrue();
+        assertThat(isEnabledByLauncher(List.of(), "standard", "--config", config, "--cores=16"))
+                .isFalse();
     }
 
     @Test
@@ -111,11 +116,22 @@ final class CompilerDeferralTest {
         mayEnd.complete(true);
     }
 
-    private static boolean isEnabledByLauncher(List<String> prefix, String profile, String... nodeOptions) throws IOException {
+    private static boolean isEnabledByLauncher(List<String> prefix, String profile, String... nodeOptions)
+            throws IOException {
         String launcher =
                 Path.of(System.getProperty("gangway.home"), "bin", "run-node").toString();
         List<String> command = new ArrayList<>(prefix);
-        Collections.addAll(command, launcher, "lib", "worker", profile, "-Xmx64m", "-Xms64m", "-XshowSettings:properties", "-version", "--");
+        Collections.addAll(
+                command,
+                launcher,
+                "lib",
+                "worker",
+                profile,
+                "-Xmx64m",
+                "-Xms64m",
+                "-XshowSettings:properties",
+                "-version",
+                "--");
         Collections.addAll(command, nodeOptions);
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
