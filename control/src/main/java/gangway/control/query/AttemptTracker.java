@@ -35,7 +35,7 @@ public final class AttemptTracker {
 
     private static final int WORKERS_PER_INQUIRY_INTERVAL = 8;
 
-    /** A worker counts as finished a moment before it sends its report. */
+    /** A worker of release 0.6.0 counts as finished a moment before it sends its report. */
     private static final long REPORT_TIMEOUT_TICKS = SilenceDetector.countTicks(Duration.ofSeconds(1));
 
     /** The progress of an attempt. */

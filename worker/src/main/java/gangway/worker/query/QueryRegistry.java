@@ -71,6 +71,10 @@ public final class QueryRegistry {
     private final BooleanSupplier isWarmingUp;
     private final MembershipListener membershipListener;
     private final Map<Long, WorkerQuery> queriesByGrantIndex = new ConcurrentHashMap<>();
+
+    /** The split whose report each grant has yet to send. An answer that it has finished must not overtake that report. */
+    private final Map<Long, Integer> unreportedSplitsByGrant = new ConcurrentHashMap<>();
+
     private final EarlyMessages earlyMessages = new EarlyMessages();
     private final Set<Long> startedGrantIndexes = new HashSet<>();
     private volatile int ownWorkerIndex = -1;
@@ -216,6 +220,7 @@ public final class QueryRegistry {
             if (previous == null || (previous.hasExited() && previous.getSplitIndex() < start.splitIndex())) {
                 // The early messages precede the registration, after which newer ones are delivered without this lock.
                 earlyMessages.removeMessages(grant.grantIndex()).forEach(query::onStreamMessage);
+                unreportedSplitsByGrant.put(grant.grantIndex(), start.splitIndex());
                 queriesByGrantIndex.put(grant.grantIndex(), query);
             }
             return controller.requestStart(grant, start.splitIndex(), NodeTimer.readClockMillis());
@@ -242,6 +247,14 @@ public final class QueryRegistry {
         long grantIndex = start.grant().grantIndex();
         runStep(() ->
                 start.isLastSplit() ? controller.onGrantExited(grantIndex) : controller.onSplitExited(grantIndex));
+    }
+
+    private void sendReport(WorkerQuery query, boolean isConfirmation) {
+        try {
+            query.sendReport(isConfirmation);
+        } finally {
+            unreportedSplitsByGrant.remove(query.getGrant().grantIndex(), query.getSplitIndex());
+        }
     }
 
     private void sendHealthReport() {
@@ -293,7 +306,7 @@ public final class QueryRegistry {
             if (query != null) {
                 query.getPeers().onKeepAlive(keepAlive.workerIndex());
             }
-            if (query == null ? isFinished(grantIndex) : query.hasExited()) {
+            if ((query == null ? isFinished(grantIndex) : query.hasExited()) && !unreportedSplitsByGrant.containsKey(grantIndex)) {
                 finishedSplits.put(grantIndex, query == null ? Integer.MAX_VALUE : query.getSplitIndex());
             }
         }
@@ -355,7 +368,7 @@ public final class QueryRegistry {
             case WorkerEffect.StartSplit(long grantIndex) -> deferredActions.add(getQuery(grantIndex)::start);
             case WorkerEffect.ReportSplit(long grantIndex) -> {
                 WorkerQuery query = getQuery(grantIndex);
-                deferredActions.add(() -> query.sendReport(/* isConfirmation= */ false));
+                deferredActions.add(() -> sendReport(query, /* isConfirmation= */ false));
             }
             case WorkerEffect.RejectGrant(long grantIndex, SqlError error) ->
                 getQuery(grantIndex).fail(FailureCause.fromError(error));
@@ -367,7 +380,7 @@ public final class QueryRegistry {
                     if (startedGrantIndexes.remove(grantIndex)) {
                         threads.recordRelease(query.getGrant());
                     }
-                    deferredActions.add(() -> query.sendReport(/* isConfirmation= */ true));
+                    deferredActions.add(() -> sendReport(query, /* isConfirmation= */ true));
                 }
             }
             case WorkerEffect.CheckConnections() -> deferredActions.add(() -> endpoint.pingConnections(_ -> true));
