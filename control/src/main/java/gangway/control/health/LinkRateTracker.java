@@ -35,7 +35,7 @@ public final class LinkRateTracker {
     /** The state of the host's link. */
     public enum State {
         NORMAL,
-        /** The host's rate is low. The cause may be another host, or a lack of work. */
+        /** The host's rate is low, and its acknowledgements are late or missing. The cause may be another host. */
         LOW_RATE,
         SLOW_LINK
     }
@@ -83,13 +83,15 @@ public final class LinkRateTracker {
         if (intervalNanos > MAX_INTERVAL_NANOS
                 || sample.cpuNanosPerCore() - first.cpuNanosPerCore() > MAX_CPU_FRACTION * intervalNanos
                 || byteCount <= 0
+                || !areMostLate(previous.acknowledgements(), sample.acknowledgements())
                 || bytesPerSecond > usualBytesPerSecond / MIN_RATE_RATIO) {
             return State.NORMAL;
         }
         boolean hasBacklog = Math.min(previous.backlogNanos(), sample.backlogNanos()) >= MIN_BACKLOG.toNanos();
-        return hasBacklog && isSaturated(previous.acknowledgements(), sample.acknowledgements())
-                ? State.SLOW_LINK
-                : State.LOW_RATE;
+        Set<String> lateHosts = Sets.union(
+                previous.acknowledgements().lateHosts(),
+                sample.acknowledgements().lateHosts());
+        return hasBacklog && lateHosts.size() >= MIN_LATE_HOST_COUNT ? State.SLOW_LINK : State.LOW_RATE;
     }
 
     /** Discards the samples, because no more follow until the next query. */
@@ -102,9 +104,8 @@ public final class LinkRateTracker {
         return recentRates.isEmpty() ? 0 : Collections.max(recentRates);
     }
 
-    private static boolean isSaturated(Acknowledgements first, Acknowledgements second) {
-        return Sets.union(first.lateHosts(), second.lateHosts()).size() >= MIN_LATE_HOST_COUNT
-                && first.lateCount() + second.lateCount()
-                        >= LATE_PER_TIMELY_ACKNOWLEDGEMENT * (first.timelyCount() + second.timelyCount());
+    private static boolean areMostLate(Acknowledgements first, Acknowledgements second) {
+        return first.lateCount() + second.lateCount()
+                >= LATE_PER_TIMELY_ACKNOWLEDGEMENT * (first.timelyCount() + second.timelyCount());
     }
 }

@@ -74,7 +74,7 @@ final class LinkRateTrackerTest {
         acknowledgements = new Acknowledgements(0, 8, Set.of("a", "b"));
         assertThat(runTicks(5)).isEqualTo(State.LOW_RATE);
         acknowledgements = new Acknowledgements(3, 3, Set.of("a", "b", "c"));
-        assertThat(runTicks(5)).isEqualTo(State.LOW_RATE);
+        assertThat(runTicks(5)).isEqualTo(State.NORMAL);
     }
 
     @Test

@@ -306,7 +306,8 @@ public final class QueryRegistry {
             if (query != null) {
                 query.getPeers().onKeepAlive(keepAlive.workerIndex());
             }
-            if ((query == null ? isFinished(grantIndex) : query.hasExited()) && !unreportedSplitsByGrant.containsKey(grantIndex)) {
+            if ((query == null ? isFinished(grantIndex) : query.hasExited())
+                    && !unreportedSplitsByGrant.containsKey(grantIndex)) {
                 finishedSplits.put(grantIndex, query == null ? Integer.MAX_VALUE : query.getSplitIndex());
             }
         }

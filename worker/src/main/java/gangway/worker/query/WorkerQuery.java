@@ -166,13 +166,12 @@ final class WorkerQuery implements QueryContext, StreamLink {
         boolean isDelayedByCpu = cpuDelayTracker.advanceTick(
                 hasDegradedCpu ? scheduler.findServiceNanosIfRunnable(cpuAccount) : OptionalLong.empty(),
                 toleranceTicks);
-        // The wait counts from its start, because the rate shows the cause only some ticks later.
         boolean isDelayedByLink = linkDelayTracker.advanceTick(
-                flow.hasWaitingMessages()
+                hasLowRate && flow.hasWaitingMessages()
                         ? OptionalLong.of(scheduler.getServiceNanos(cpuAccount))
                         : OptionalLong.empty(),
                 toleranceTicks);
-        return isDelayedByCpu || (isDelayedByLink && hasLowRate);
+        return isDelayedByCpu || isDelayedByLink;
     }
 
     @Override
