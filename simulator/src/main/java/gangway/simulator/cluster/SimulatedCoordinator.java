@@ -250,7 +250,8 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.SendToWorker send -> sendMessage(send.address(), send.message());
 
             case CoordinatorEffect.RegistrationRefused(String reason) -> throw new IllegalStateException(reason);
-            case CoordinatorEffect.SnapshotsLost _, CoordinatorEffect.TicketRevoked _ -> {}
+            case CoordinatorEffect.SnapshotsLost _ -> getLayouts().onLeaseLost();
+            case CoordinatorEffect.TicketRevoked _ -> {}
             case CoordinatorEffect.CatalogUpdated _,
                     CoordinatorEffect.ChangesCommitted _,
                     CoordinatorEffect.HealthUpdated _,

@@ -27,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLayouts {
     private static final SqlError RUN_ENDED = new SqlError(SqlState.SERIALIZATION_FAILURE, "the run has ended");
 
+    /** A real run ends at its next step. The delay lets this one reach a swap, which the managers must refuse. */
+    private static final long LOST_WRITES_DELAY_MILLIS = 20_000;
+
     private final SimulatedCoordinator coordinator;
     private final Simulation simulation;
     private final List<SimulatedQuery> passQueries = new ArrayList<>();
     private @Nullable LayoutRun run;
     private long changeId;
+    private long abortAtMillis = Long.MAX_VALUE;
     private int failedRunCount;
     private boolean isBusy;
 
@@ -93,10 +97,18 @@ final class SimulatedLayouts {
                 failedRunCount = change.id() == changeId ? failedRunCount : 0;
                 changeId = change.id();
                 run = null;
+                abortAtMillis = Long.MAX_VALUE;
                 runStep(() -> run = new LayoutRun(
                         getCatalog(), List.of(getCatalog().getTable(QueryModel.TABLE_ID)), coordinator.name));
             }
         });
+    }
+
+    /** The managers have aborted the writes of the finished passes, so a pass that reads them fails in every attempt. */
+    void onLeaseLost() {
+        if (run != null && !run.listWriteIds().isEmpty()) {
+            abortAtMillis = Math.min(abortAtMillis, simulation.loop.getNowMillis() + LOST_WRITES_DELAY_MILLIS);
+        }
     }
 
     void onPassSucceeded(SimulatedQuery query, CatalogChange.AppendWrite write) {
@@ -113,7 +125,8 @@ final class SimulatedLayouts {
         try {
             reportResult.run();
             LayoutRun current = requireNonNull(run);
-            if (!passQueries.stream().allMatch(coordinator::hasQuery)) {
+            if (!passQueries.stream().allMatch(coordinator::hasQuery)
+                    || (!passQueries.isEmpty() && simulation.loop.getNowMillis() >= abortAtMillis)) {
                 throw new SqlException(RUN_ENDED);
             }
             performAction(
