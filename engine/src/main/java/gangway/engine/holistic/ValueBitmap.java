@@ -8,12 +8,15 @@ import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.key.KeyTable;
+import gangway.engine.key.TextKeyEncoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the values of all groups together, and records in a bitmap the groups in which each occurs. A row costs at most
@@ -26,8 +29,11 @@ final class ValueBitmap implements GroupedValues {
 
     private final KeyTable values;
 
-    /** Whether the values are small integers that number themselves, so that {@link #values} is unused. */
+    /** Whether the values are small integers that number themselves, or strings that {@link #texts} numbers, so that {@link #values} is unused. */
     private boolean areValuesIds;
+
+    /** Unlike {@link #values}, it has no index besides that of the strings. It may number dictionary entries that no row has. */
+    private @Nullable TextKeyEncoder texts;
 
     private int idCount;
 
@@ -42,6 +48,9 @@ final class ValueBitmap implements GroupedValues {
     ValueBitmap(List<DataType> types) {
         values = new KeyTable(types);
         areValuesIds = types.size() == 1;
+        texts = areValuesIds && types.getFirst().getRepresentation() == TypeKind.Representation.TEXT
+                ? new TextKeyEncoder()
+                : null;
     }
 
     /** Requires that {@link #tryAddValues} would succeed. */
@@ -62,6 +71,7 @@ final class ValueBitmap implements GroupedValues {
                 setBits(entryGroups, ids, count);
             });
             areValuesIds = false;
+            texts = null;
         }
         if (!areValuesIds) {
             values.insertKeys(columns, rowCount, valueIds);
@@ -82,7 +92,7 @@ final class ValueBitmap implements GroupedValues {
 
     @Override
     public int getNumberedValueCount() {
-        return values.getKeyCount();
+        return texts == null ? values.getKeyCount() : idCount;
     }
 
     @Override
@@ -102,7 +112,9 @@ final class ValueBitmap implements GroupedValues {
 
     @Override
     public long getRetainedBytes() {
-        return values.getRetainedBytes() + (long) Long.BYTES * bitmap.length;
+        return values.getRetainedBytes()
+                + (texts == null ? 0 : texts.getRetainedBytes())
+                + (long) Long.BYTES * bitmap.length;
     }
 
     private interface EntryConsumer {
@@ -110,6 +122,11 @@ final class ValueBitmap implements GroupedValues {
     }
 
     private boolean tryUseValuesAsIds(Vector column, int rowCount, int newGroupBitCount) {
+        if (texts != null && column.nulls() == null) {
+            Codes.narrowCodes(texts.encodeValues(column, rowCount).values(), rowCount, valueIds);
+            idCount = texts.getStringCount();
+            return true;
+        }
         if (!(column instanceof LongVector(long[] newValues, boolean[] _))) {
             return false;
         }
@@ -133,7 +150,8 @@ final class ValueBitmap implements GroupedValues {
         }
         integers = Buffers.ensureCapacity(integers, count);
         Codes.widenCodes(ids, 0, count, integers);
-        return new Vector[] {new LongVector(integers, null)};
+        LongVector codes = new LongVector(integers, null);
+        return new Vector[] {texts == null ? codes : texts.decodeValues(codes, count)};
     }
 
     private boolean isTooSparse(int newIdCount, int newGroupBitCount) {

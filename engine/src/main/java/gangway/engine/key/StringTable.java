@@ -55,7 +55,7 @@ final class StringTable {
      *
      * @param insertsAbsent whether an absent string gets a new id instead of -1
      * @param hashes the hash of each string
-     * @param matches scratch space for {@code count} elements
+     * @param matches scratch space for {@code count} elements, as is {@code scratch}
      */
     void findStrings(
             TextVector source,
@@ -64,7 +64,8 @@ final class StringTable {
             boolean insertsAbsent,
             int[] hashes,
             int[] matches,
-            long[] ids) {
+            long[] ids,
+            int[] scratch) {
         if (insertsAbsent) {
             reserveSlots(getSize() + count);
         }
@@ -74,6 +75,9 @@ final class StringTable {
         } else {
             prefetchSlots(hashes, count, ids);
             matchCount = findHashes(slots, hashes, count, ids, matches);
+        }
+        if (Prefetcher.exceedsCache(strings.offsets()[getSize()])) {
+            loadStrings(strings, ids, matches, matchCount, scratch);
         }
         int undecidedCount = ComparisonLoops.removeEqualRows(
                 source.bytes(),
@@ -202,6 +206,19 @@ final class StringTable {
         int shift = HashSlots.getShift(slots);
         for (int index = 0; index < count; index++) {
             scratch[index] = slots[hashes[index] >>> shift];
+        }
+    }
+
+    /** Reads the strings that are to be compared, in two short loops whose cache misses overlap. Those of the comparison do not. */
+    private static void loadStrings(TextVector strings, long[] ids, int[] matches, int count, int[] scratch) {
+        int[] offsets = strings.offsets();
+        for (int position = 0; position < count; position++) {
+            scratch[position] = offsets[(int) ids[matches[position]]];
+        }
+        byte[] bytes = strings.bytes();
+        for (int position = 0; position < count; position++) {
+            int start = scratch[position];
+            scratch[position] = bytes[start] + bytes[start + ComparisonLoops.PREFIX_BYTES - 1];
         }
     }
 

@@ -66,6 +66,10 @@ public final class TextKeyEncoder implements KeyEncoder {
         return new LongVector(codes, values.nulls());
     }
 
+    public int getStringCount() {
+        return strings.getSize();
+    }
+
     /** Returns the strings so far, of which there is at least one, by their codes. */
     public Dictionary getDictionary() {
         if (outputDictionary == null || outputDictionary.getSize() != strings.getSize()) {
@@ -176,6 +180,7 @@ public final class TextKeyEncoder implements KeyEncoder {
         hashes = Buffers.ensureCapacity(hashes, count);
         matches = Buffers.ensureCapacity(matches, count);
         TextVectors.hashRows(hasher, source, rowIndexes, count, hashes);
-        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes);
+        rowCodes = Buffers.ensureCapacity(rowCodes, count);
+        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes, rowCodes);
     }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -55,6 +58,41 @@ class DistinctValuesTest {
         assertThat(new HashSet<>(actual)).isEqualTo(expected);
     }
 
+    /** The dictionaries have unused and repeated entries. Late batches may have NULL flags, or so many groups that a bitmap is too sparse. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void listsEachStringOnceInAnyEncoding(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        DistinctValues set = new DistinctValues(List.of(DataType.TEXT), true);
+        Set<String> expected = new HashSet<>();
+        int groupCount = 1;
+        for (int batchIndex = 0; batchIndex < 24; batchIndex++) {
+            groupCount = Math.min(1 << 24, groupCount << (random.nextInt(4) == 0 ? random.nextInt(6) : 0));
+            int[] groups = random.ints(1 + random.nextInt(Batch.MAX_ROW_COUNT), 0, groupCount)
+                    .toArray();
+            boolean isEncoded = random.nextBoolean();
+            VectorBuilder entries = new VectorBuilder(DataType.TEXT);
+            random.ints(isEncoded ? 2 + random.nextInt(3000) : groups.length, 0, 10 << seed % 14)
+                    .forEach(key -> entries.appendValue("é".repeat(key % 40) + (key == 0 ? "" : key)));
+            Vector column = isEncoded
+                    ? new DictionaryVector(
+                            random.ints(groups.length, 0, entries.getRowCount() / 2)
+                                    .toArray(),
+                            new Dictionary((TextVector) entries.build(), entries.getRowCount()),
+                            null)
+                    : entries.build();
+            Vector[] columns = {column.withNulls(random.nextInt(40) == 0 ? new boolean[groups.length] : null)};
+            collectStrings(expected).addValues(groups, columns, groups.length);
+            set.addValues(groups, columns, groups.length);
+        }
+
+        List<String> actual = new ArrayList<>();
+        set.readEntries(true, collectStrings(actual));
+
+        assertThat(actual).hasSameSizeAs(expected);
+        assertThat(new HashSet<>(actual)).isEqualTo(expected);
+    }
+
     /** The rows suffice for one compaction, and some strings are empty or too long for a log. */
     @Test
     void listsEachStringOnceAfterMergingLargeSets() {
@@ -89,6 +127,11 @@ class DistinctValuesTest {
                                 groups[index] + (String) Values.getValue(DataType.TEXT, columns[0], index))));
         assertThat(actual).hasSameSizeAs(expected);
         assertThat(new HashSet<>(actual)).isEqualTo(expected);
+    }
+
+    private static GroupedRowConsumer collectStrings(Collection<String> pairs) {
+        return (groups, columns, count) -> IntStream.range(0, count)
+                .forEach(index -> pairs.add(groups[index] + " " + Values.getValue(DataType.TEXT, columns[0], index)));
     }
 
     private static GroupedRowConsumer collectPairs(Collection<List<Long>> pairs) {

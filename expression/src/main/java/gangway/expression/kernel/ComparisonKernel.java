@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares two non-null operands of one family. */
 public final class ComparisonKernel implements Kernel {
+    /** Bounds the memory of the keys of a dictionary's entries. */
+    private static final int MAX_KEYED_ENTRY_COUNT = 1 << 14;
+
     private final ComparisonOperator operator;
     private final DataType leftType;
     private final DataType rightType;
@@ -38,6 +41,19 @@ public final class ComparisonKernel implements Kernel {
     private static final class EntryKeys {
         long dictionaryId = Dictionary.NO_ID;
         long[] keys = {};
+        boolean hasKeys;
+        private long totalRowCount;
+
+        /** Returns how many rows have used {@code dictionary} since another one, including {@code rowCount}. */
+        long countRows(Dictionary dictionary, int rowCount) {
+            if (dictionaryId != dictionary.getId()) {
+                dictionaryId = dictionary.getId();
+                hasKeys = false;
+                totalRowCount = 0;
+            }
+            totalRowCount += rowCount;
+            return totalRowCount;
+        }
     }
 
     public ComparisonKernel(ComparisonOperator operator, DataType leftType, DataType rightType) {
@@ -132,9 +148,9 @@ public final class ComparisonKernel implements Kernel {
 
     private long[] computeKeys(Vector text, int rowCount, long[] keys, EntryKeys entries) {
         if (text instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] _)
-                && dictionary.getSize() <= rowCount) {
-            if (entries.dictionaryId != dictionary.getId()) {
-                entries.dictionaryId = dictionary.getId();
+                && dictionary.getSize() <= Math.min(MAX_KEYED_ENTRY_COUNT, entries.countRows(dictionary, rowCount))) {
+            if (!entries.hasKeys) {
+                entries.hasKeys = true;
                 entries.keys = Buffers.ensureCapacity(entries.keys, dictionary.getSize());
                 computeKeys(dictionary.getEntries(), dictionary.getSize(), entries.keys, entries);
             }
