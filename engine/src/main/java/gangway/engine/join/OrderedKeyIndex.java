@@ -261,11 +261,11 @@ final class OrderedKeyIndex {
             int rowCount = keys.rowCount();
             long[][] words = findCells(keys.columns(), rowCount, ids);
             int count = rowCount;
+            if (Prefetcher.exceedsCache((long) Integer.BYTES * idByRank.length)) {
+                // The cache misses of these loads overlap. Those of the stores do not on every processor.
+                Gatherer.gatherInts(idByRank, ids, 0, rowCount, selection, 0);
+            }
             if (areCellsUnique) {
-                if (Prefetcher.exceedsCache((long) Integer.BYTES * idByRank.length)) {
-                    // The cache misses of these loads overlap. Those of the stores do not on every processor.
-                    Gatherer.gatherInts(idByRank, ids, 0, rowCount, selection, 0);
-                }
                 assignRanks(idByRank, storedCount, ids, rowCount);
             } else {
                 count = occupyRanks(idByRank, storedCount, ids, rowCount, selection);

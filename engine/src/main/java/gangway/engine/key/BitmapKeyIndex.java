@@ -139,6 +139,10 @@ public final class BitmapKeyIndex {
             } else {
                 step.divideDistances(values, rowCount, minimum, absentOffset, ids);
             }
+            if (keyCount == absentOffset) {
+                replaceAbsentOffsets(ids, rowCount, keyCount);
+                return;
+            }
             if (rowCount > 0 && Prefetcher.exceedsCache(getRetainedBytes())) {
                 ReductionLoops.Bounds offsets = prefetcher.estimateBounds(ids, rowCount, (int) absentOffset);
                 prefetcher.prefetchRange(words, offsets.minimum() >>> 5, offsets.maximum() >>> 5, rowCount);
@@ -154,6 +158,13 @@ public final class BitmapKeyIndex {
             long offset = (keys[rowIndex] - minimum) >>> shift;
             long outsideMask = (offset | (absentOffset - offset)) >> 63;
             offsets[rowIndex] = (int) (offset ^ ((offset ^ absentOffset) & outsideMask));
+        }
+    }
+
+    /** If every value of the range is a key, each offset but {@code absentOffset} is its own rank. */
+    private static void replaceAbsentOffsets(int[] offsets, int rowCount, int absentOffset) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            offsets[rowIndex] |= (absentOffset - 1 - offsets[rowIndex]) >> 31;
         }
     }
 
