@@ -117,6 +117,48 @@ class DistributedAnswerTest {
                                 random.nextInt(RandomRelations.TABLE_COUNT)));
     }
 
+    /** The branches have random layouts, so most unions have several parts that are reduced before they move. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbForAggregatesAndSortsOfUnions(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        List<String> branches = List.of(
+                "SELECT a, b, c FROM t%s",
+                "SELECT a, b, c FROM t%s",
+                "SELECT b AS a, b, -c AS c FROM t%s",
+                "SELECT c AS a, 1 AS b, a AS c FROM t%s WHERE b > 1",
+                "SELECT a, b, c FROM t%s WHERE a + b < 0",
+                "SELECT a, b, c FROM t%s WHERE 1 = 0",
+                "SELECT a, max(b) AS b, count(*) AS c FROM t%s GROUP BY a",
+                "SELECT 2 AS a, CAST(NULL AS integer) AS b, %s AS c");
+        List<String> queries = List.of(
+                "SELECT a, sum(b) AS b, count(c) AS c FROM (%s) u GROUP BY a",
+                "SELECT a, b, min(c) FILTER (WHERE c > a) AS c FROM (%s) u GROUP BY a, b",
+                "SELECT count(*) AS a, max(b) AS b, sum(coalesce(c, 0)) AS c FROM (%s) u",
+                "SELECT count(*) AS a, 1 AS b, 2 AS c FROM (%s) u",
+                "SELECT k AS a, k AS b, round(avg(v) * 64 + 0.0001) AS c FROM (SELECT a + b AS k, c * 2 AS v FROM (%s) u) p GROUP BY k",
+                "SELECT a, b, sum(c) AS c FROM (%s) u GROUP BY ROLLUP (a, b)",
+                "SELECT a, count(DISTINCT b) AS b, sum(c) AS c FROM (%s) u GROUP BY a",
+                "SELECT DISTINCT a, b, c FROM (%s) u",
+                "SELECT a, b, sum(sum(c)) OVER (PARTITION BY a ORDER BY b NULLS LAST) AS c FROM (%s) u GROUP BY a, b",
+                "SELECT * FROM (%s) u ORDER BY a DESC NULLS FIRST, b NULLS LAST, c NULLS LAST LIMIT 7",
+                "SELECT * FROM (%s) u ORDER BY a + b NULLS LAST, a NULLS LAST, b NULLS LAST, c NULLS LAST LIMIT 9 OFFSET 12",
+                "SELECT * FROM (%s) u ORDER BY c NULLS LAST, b NULLS LAST, a NULLS LAST OFFSET 3");
+        int workerCount = seed % 3 == 2 ? 150 : 4 + seed % 5;
+        compareAnswers(
+                random,
+                workerCount,
+                Math.max(12, workerCount),
+                Set.of(),
+                shardCount -> seed % 4 == 3 ? listSpreadLayouts(shardCount, random) : listPlainLayouts(shardCount),
+                seed % 2 == 0 ? 1e9 : Double.NaN,
+                () -> queries.get(random.nextInt(queries.size()))
+                        .formatted(random.ints(random.nextInt(2, 6), 0, branches.size())
+                                .mapToObj(index ->
+                                        branches.get(index).formatted(random.nextInt(RandomRelations.TABLE_COUNT)))
+                                .collect(joining(" UNION ALL "))));
+    }
+
     /** The stored rows of the first window keep their shards, and so does the exchange that the join adds to their reader. */
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")

@@ -82,6 +82,24 @@ class ShuffleReductionTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
+    void shufflesGroupsByOneOfTheirKeys(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        compareAnswers(
+                random,
+                seed % 3 == 0 ? 150 : 16,
+                () ->
+                        "SELECT * FROM (SELECT %1$s AS k, %2$s AS l, %3$s FROM x WHERE %4$s GROUP BY 1, 2) g ORDER BY k NULLS LAST, l NULLS LAST"
+                                .formatted(
+                                        drawElement(random, "d", "u", "upper(t)", "CAST(t AS varchar(9))"),
+                                        drawElement(random, "b", "c", "c > 3", "d"),
+                                        drawElement(random, "sum(c)", "count(*), min(t)", "count(DISTINCT a), sum(id)"),
+                                        drawElement(random, "true", "true", "a <> 1", "id + 0 < 0")),
+                plan -> plan.stages().stream()
+                        .anyMatch(stage -> stage.getOutput().keyColumns().size() == 1));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
     void joinsOnlyTheKeysOfWideRows(int seed) throws SQLException {
         RandomGenerator random = new SplittableRandom(seed);
 
@@ -233,6 +251,55 @@ class ShuffleReductionTest {
         try (Planner otherPlanner = new Planner()) {
             assertThat(bytesBetweenHosts).isLessThan(maxRatio * sumOutputBytes(catalog.planQuery(otherPlanner, sql)));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT currency, sum(amount) FROM (%s) u GROUP BY currency
+            SELECT max(amount) FROM (%s) u
+            SELECT * FROM (%s) u ORDER BY amount LIMIT 10
+            """)
+    void reducesTheBranchesOfAUnionBeforeTheyMove(String sql) throws IOException {
+        DistributedPlan plan = FullClose.createCatalog(64, /* scale= */ 1, /* spreadsHotKeys= */ true)
+                .planQuery(
+                        planner,
+                        sql.formatted(
+                                "SELECT currency, amount FROM charge_lines UNION ALL SELECT currency, amount FROM receipts"));
+
+        assertThat(sumOutputBytes(plan)).isLessThan(100_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            service_level, lower(consignee_name) | false
+            consignment_id, route_id | false
+            service_level, left(consignee_name, 1) | true
+            service_level, route_id | true
+            """)
+    void omitsAPartialStepIfOneKeyIsNearlyUnique(String keys, boolean hasPartialStep) throws IOException {
+        DistributedPlan plan = FullClose.createCatalog(64, /* scale= */ 1, /* spreadsHotKeys= */ true)
+                .planQuery(planner, "SELECT %1$s, sum(weight_kg) FROM consignments GROUP BY %1$s".formatted(keys));
+
+        assertThat(PlanNodes.findNodes(plan.stages().getFirst().root(), PlanNode.Aggregate.class))
+                .hasSize(hasPartialStep ? 1 : 0);
+    }
+
+    @Test
+    void shufflesOnceForGroupsAndAWindowOverOneOfTheirKeys() {
+        DistributedPlan plan = FakeCatalog.createFreight(16).planQuery(planner, """
+                SELECT lag(count(*)) OVER (PARTITION BY customer_id ORDER BY ship_day) FROM shipments GROUP BY customer_id, ship_day""");
+
+        assertThat(plan.stages()).hasSize(2);
+    }
+
+    @Test
+    void mergesTheCoarseSetsOfALargeRollupBeforeTheyMove() {
+        DistributedPlan plan = FakeCatalog.createFreight(16)
+                .planQuery(planner, "SELECT count(*) FROM shipments GROUP BY ROLLUP (ship_day, lane_id)");
+
+        assertThat(plan.stages())
+                .flatMap(stage -> PlanNodes.findNodes(stage.root(), PlanNode.Aggregate.class))
+                .anyMatch(aggregate -> aggregate.step() == PlanNode.Aggregate.Step.INTERMEDIATE);
     }
 
     @Test

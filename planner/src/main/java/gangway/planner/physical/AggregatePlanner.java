@@ -11,6 +11,7 @@ import gangway.sql.algebra.Predicates;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Distributes an aggregation: in one step where each group is in one task, else in two steps around an exchange. */
 final class AggregatePlanner {
@@ -19,6 +20,9 @@ final class AggregatePlanner {
 
     /** One key stands for all in an exchange if it has at least this fraction of their distinct values. */
     private static final double MIN_REPRESENTATIVE_FRACTION = 0.05;
+
+    /** With fewer values of an exchange's key for each receiver, chance alone would make the receivers' shares differ much. */
+    private static final double MIN_VALUES_PER_RECEIVER = 64;
 
     private AggregatePlanner() {}
 
@@ -45,12 +49,50 @@ final class AggregatePlanner {
         return mergeRepeatedStates(states, aggregation);
     }
 
+    /**
+     * Aggregates the concatenation of {@code parts}, which have the same columns but cannot share a stage. If partial steps are known
+     * to remove rows, each part gets its own, so that only states move, and only once. The measures must be decomposable.
+     */
+    static Subplan aggregateParts(List<Subplan> parts, Aggregation aggregation) {
+        if (parts.stream().mapToDouble(aggregation::estimatePartialRows).sum()
+                > MAX_PARTIAL_FRACTION
+                        * parts.stream().mapToDouble(Subplan::rowCount).sum()) {
+            Subplan rows =
+                    UnionPlanner.planUnion(parts, parts.getFirst().columns()).addProjection(aggregation.getInputs());
+            return aggregateRows(rows, aggregation.withInputs(rows.columns()));
+        }
+        List<Subplan> states = parts.stream()
+                .map(part -> aggregation.addStep(
+                        part.forbidReplication(), Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(part)))
+                .toList();
+        Subplan allStates = Collections.max(states, Comparator.comparingDouble(Subplan::rowCount))
+                .withRowCount(states.stream().mapToDouble(Subplan::rowCount).sum());
+        List<ColumnReference> keys =
+                allStates.columns().subList(0, aggregation.keys().size());
+        double groupCount = allStates.context().estimateGroups(keys, allStates.rowCount());
+        List<Integer> keyPositions = keys.isEmpty() || fitsOneTask(allStates, aggregation, groupCount)
+                ? List.of()
+                : allStates.getPositions(chooseExchangeKeys(allStates, keys, groupCount));
+        Subplan grouped = UnionPlanner.planUnion(states.stream()
+                .map(part -> keyPositions.isEmpty()
+                        ? part.gatherRows()
+                        : part.repartitionRows(Lists.transform(keyPositions, part.columns()::get)))
+                .toList());
+        return aggregation.addMergingStep(grouped, Aggregate.Step.FINAL, groupCount);
+    }
+
     /** Like {@link #mergeStates}, for tasks that may hold many states of a group: they merge those first. */
     static Subplan mergeRepeatedStates(Subplan states, Aggregation aggregation) {
+        return mergeRepeatedStates(states, aggregation, states.rowCount());
+    }
+
+    /** Like the other overload, if at most {@code maxStateCount} states are known to remain when each task has merged its own. */
+    static Subplan mergeRepeatedStates(Subplan states, Aggregation aggregation, double maxStateCount) {
         List<ColumnReference> keys =
                 states.columns().subList(0, aggregation.keys().size());
-        double groupCount = states.context().estimateGroups(keys, states.rowCount());
-        double stateCount = states.locality().estimatePartialGroups(keys, groupCount, states.rowCount());
+        double groupCount = states.context().estimateGroups(keys, maxStateCount);
+        double stateCount =
+                Math.min(maxStateCount, states.locality().estimatePartialGroups(keys, groupCount, states.rowCount()));
         boolean mergesLocally =
                 !states.locality().keepsGroupsTogether(keys) && stateCount < MAX_PARTIAL_FRACTION * states.rowCount();
         return mergeStates(
@@ -68,23 +110,19 @@ final class AggregatePlanner {
     static Subplan aggregateRows(Subplan input, Aggregation aggregation) {
         List<Expression> keys = aggregation.keys();
         double groupCount = input.context().estimateGroups(keys, input.rowCount());
+        List<Expression> exchangeKeys = keys;
         if (!input.locality().keepsGroupsTogether(keys)) {
             Subplan disjoint = DistinctAggregatePlanner.planIfDisjoint(input, aggregation, groupCount);
             if (disjoint != null) {
                 return disjoint;
             }
-            // With many groups, each also has at least one row for each set of values.
-            double stateCount = input.locality().estimatePartialGroups(keys, groupCount, input.rowCount())
-                    * (1 + aggregation.getCollectedArguments().size());
-            // The estimate for several or computed keys is only an upper bound, and small inputs are gathered.
-            boolean isPartialUseless = keys.size() == 1
-                    && input.context().estimateValues(keys.getFirst()).hasStatistics()
-                    && stateCount > MAX_PARTIAL_FRACTION * input.rowCount()
-                    && !fitsOneTask(input, aggregation, groupCount)
-                    && !Costs.isHotKey(
-                            input.context().estimateValues(keys.getFirst()).estimateLargestShare(true),
-                            input.locality().taskCount());
-            if (aggregation.hasPartialStep() && !isPartialUseless && !areOrderedValuesUnique(input, aggregation)) {
+            // Small inputs are gathered.
+            Expression selectiveKey =
+                    fitsOneTask(input, aggregation, groupCount) ? null : findSelectiveKey(input, aggregation);
+            if (selectiveKey != null && input.locality().selectSpreadKey(keys).isEmpty()) {
+                exchangeKeys = List.of(selectiveKey);
+            }
+            if (aggregation.hasPartialStep() && selectiveKey == null && !areOrderedValuesUnique(input, aggregation)) {
                 return mergeStates(
                         aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)),
                         aggregation,
@@ -92,10 +130,32 @@ final class AggregatePlanner {
             }
         }
 
-        Subplan result = aggregation.addStep(input.colocateGroups(keys), Aggregate.Step.SINGLE, groupCount);
+        Subplan result = aggregation.addStep(input.colocateGroups(exchangeKeys), Aggregate.Step.SINGLE, groupCount);
         return aggregation.measures().stream().allMatch(Measure::isOrderIndependent)
                 ? result
                 : result.forbidReplication();
+    }
+
+    /**
+     * Returns a key that alone has so many values that a partial step would keep most rows, or null. The group count of several or
+     * computed keys cannot show that, because its estimate is only an upper bound.
+     */
+    private static @Nullable Expression findSelectiveKey(Subplan input, Aggregation aggregation) {
+        for (Expression key : aggregation.keys()) {
+            ColumnEstimate values = input.context().estimateValues(key);
+            double minGroupCount = input.context().estimateGroups(List.of(key), input.rowCount());
+            // With many groups, each also has at least one row for each set of values.
+            double stateCount =
+                    input.locality().estimatePartialGroups(aggregation.keys(), minGroupCount, input.rowCount())
+                            * (1 + aggregation.getCollectedArguments().size());
+            if (values.hasStatistics()
+                    && stateCount > MAX_PARTIAL_FRACTION * input.rowCount()
+                    && !Costs.isHotKey(
+                            values.estimateLargestShare(true), input.locality().taskCount())) {
+                return key;
+            }
+        }
+        return null;
     }
 
     /** Returns whether the values of some ordered set are known to repeat too rarely for a partial step to count them. */
@@ -127,7 +187,7 @@ final class AggregatePlanner {
                     ? states.gatherRows()
                     : HotKeyGroups.colocateGroups(states, keys, aggregation.isDecomposable());
             if (grouped == null) {
-                grouped = states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
+                grouped = states.repartitionRows(chooseExchangeKeys(states, keys, groupCount));
             }
         }
         return aggregation.addMergingStep(grouped, Aggregate.Step.FINAL, groupCount);
@@ -141,13 +201,34 @@ final class AggregatePlanner {
 
     /** A single key is cheaper to hash, and later joins and windows are more likely to reuse its partitioning. */
     private static List<ColumnReference> chooseExchangeKeys(
-            PlanContext context, List<ColumnReference> keys, double groupCount) {
+            Subplan states, List<ColumnReference> keys, double groupCount) {
+        PlanContext context = states.context();
         ColumnReference bestKey = Collections.max(
                 keys,
                 Comparator.comparingDouble(key -> context.estimateValues(key).distinctCount()));
         ColumnEstimate estimate = context.estimateValues(bestKey);
-        return estimate.nullFraction() == 0 && estimate.distinctCount() >= MIN_REPRESENTATIVE_FRACTION * groupCount
+        return (estimate.nullFraction() == 0 && estimate.distinctCount() >= MIN_REPRESENTATIVE_FRACTION * groupCount)
+                        || isBalanced(states, bestKey, keys)
                 ? List.of(bestKey)
                 : keys;
+    }
+
+    /** Returns whether the statistics show that {@code key}, one of {@code keys}, divides {@code states} about evenly among their receivers. */
+    private static boolean isBalanced(Subplan states, ColumnReference key, List<ColumnReference> keys) {
+        ColumnEstimate estimate = states.context().estimateValues(key);
+        int receiverCount = states.estimateShuffleWidth();
+        // However frequent a value is, each task has one state for each of its groups.
+        double maxStatesPerValue = states.locality().taskCount()
+                * states.context()
+                        .estimateGroups(
+                                keys.stream()
+                                        .filter(other -> !other.equals(key))
+                                        .toList(),
+                                states.rowCount());
+        return estimate.hasStatistics()
+                && estimate.distinctCount() >= MIN_VALUES_PER_RECEIVER * receiverCount
+                && !Costs.isHotKey(
+                        Math.min(estimate.estimateLargestShare(true), maxStatesPerValue / states.rowCount()),
+                        receiverCount);
     }
 }

@@ -2,6 +2,7 @@ package gangway.planner.physical;
 
 import com.google.common.collect.Iterables;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.PlanNode;
 import gangway.sql.algebra.Predicates;
 import gangway.sql.algebra.QueryNode;
@@ -52,7 +53,18 @@ final class GroupingSetPlanner {
             // As an ordinary aggregation, the first one can move below joins.
             Subplan groups =
                     planner.planAggregation(expand.input(), new Aggregation(allKeys, finest.getStateMeasures()));
-            return AggregatePlanner.mergeRepeatedStates(expandStates(groups, allKeys, copies), aggregation);
+            double stateCount = 0;
+            for (Aggregation copy : copies) {
+                List<ColumnReference> keys = copy.keys().stream()
+                        .filter(allKeys::contains)
+                        .map(key -> groups.columns().get(allKeys.indexOf(key)))
+                        .toList();
+                stateCount += groups.locality()
+                        .estimatePartialGroups(
+                                keys, groups.context().estimateGroups(keys, groups.rowCount()), groups.rowCount());
+            }
+
+            return AggregatePlanner.mergeRepeatedStates(expandStates(groups, allKeys, copies), aggregation, stateCount);
         }
         Subplan rows = planner.planExpressions(expand.input(), finest.getInputs());
         return mergePartialStep(

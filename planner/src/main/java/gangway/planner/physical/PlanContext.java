@@ -30,12 +30,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the planning of one statement accumulates: columns, scans, finished stages and pinned values. */
 final class PlanContext {
+    /** These functions merge few values, so their results have about the statistics of their argument. */
+    private static final Set<String> TEXT_NORMALIZERS = Set.of("lower", "upper", "btrim", "ltrim", "rtrim");
+
     private final Bindings bindings;
     private final DataLayout layout;
     private final List<ColumnEstimate> estimatesByColumn = new ArrayList<>();
@@ -134,7 +138,12 @@ final class PlanContext {
     }
 
     ColumnEstimate estimateValues(Expression expression) {
-        return selectivity.estimateValues(Locality.stripCasts(expression));
+        Expression stripped = Locality.stripCasts(expression);
+        return stripped instanceof Expression.Call call
+                        && call.arguments().size() == 1
+                        && TEXT_NORMALIZERS.contains(call.getName())
+                ? estimateValues(call.arguments().getFirst())
+                : selectivity.estimateValues(stripped);
     }
 
     double estimateGroups(List<? extends Expression> keys, double rowCount) {

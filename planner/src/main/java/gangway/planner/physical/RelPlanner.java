@@ -9,6 +9,7 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.RowFailures;
 import gangway.plan.node.PlanNode.Limit;
 import gangway.plan.node.SortKey;
@@ -36,6 +37,7 @@ import gangway.sql.algebra.QueryNode.WorkTable;
 import gangway.sql.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +119,7 @@ final class RelPlanner {
                 PlannedRel.of(planAggregate(aggregate), QueryNodes.getDefinedColumns(aggregate));
             case Sort sort -> planSort(sort, fields);
             case ErrorBarrier barrier -> planFields(barrier.input(), requestedFields);
-            case Union union -> planUnion(union, fields);
+            case Union union -> PlannedRel.of(UnionPlanner.planUnion(planBranches(union, fields)), fields);
             case Window window -> WindowPlanner.planWindows(this, window, requestedFields, List.of());
             case Expand expand -> planExpand(expand, fields);
             case Generate generate -> planGenerate(generate, fields);
@@ -178,7 +180,18 @@ final class RelPlanner {
         // A graph inlines the projections above its joins by itself.
         Aggregation overFields =
                 JoinGraphBuilder.isFlattenable(input) ? aggregation : SumSplitter.inlineAmounts(aggregation, input);
-        JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, overFields.getInputs());
+        UnionParts parts = overFields.isDecomposable()
+                        && !(overFields.keys().isEmpty()
+                                && overFields.measures().isEmpty())
+                ? tryPlanUnionParts(input, overFields.getInputs())
+                : null;
+        JoinGraph graph = parts == null
+                ? new JoinGraphBuilder(this).buildGraph(input, overFields.getInputs())
+                : new JoinGraph(
+                        List.of(Collections.max(parts.plans, Comparator.comparingDouble(Subplan::rowCount))),
+                        Map.of(),
+                        List.of(),
+                        parts.outputs);
         Aggregation requested = overFields.withInputs(graph.getOutputs());
         Map<Measure, SumSplitter.SplitSum> splitSums = SumSplitter.splitSums(requested, graph, context);
         // Different fields can turn out to be the same expression.
@@ -190,7 +203,9 @@ final class RelPlanner {
                                 : Stream.of(measure))
                         .distinct()
                         .toList());
-        Subplan plan = AggregatePlanner.planAggregation(graph, computed);
+        Subplan plan = parts == null || parts.plans.size() == 1
+                ? AggregatePlanner.planAggregation(graph, computed)
+                : AggregatePlanner.aggregateParts(parts.plans, computed);
         Function<Measure, Expression> results = measure ->
                 plan.columns().get(computed.keys().size() + computed.measures().indexOf(measure));
         return plan.addProjection(Stream.concat(
@@ -235,8 +250,15 @@ final class RelPlanner {
         }
         OperandList operands = new OperandList(fields);
         List<SortKey> keys = operands.addSortKeys(listVaryingKeys(sort));
-        Subplan input = planExpressions(sort.input(), operands.getExpressions());
-        return PlannedRel.of(SortPlanner.planSort(input, keys, offset, rowCount), fields);
+        UnionParts parts = keys.isEmpty() || operands.getExpressions().stream().anyMatch(FunctionRegistry::isVolatile)
+                ? null
+                : tryPlanUnionParts(sort.input(), operands.getExpressions());
+        List<Subplan> inputs = parts == null
+                ? List.of(planExpressions(sort.input(), operands.getExpressions()))
+                : parts.plans.stream()
+                        .map(part -> part.addProjection(parts.outputs))
+                        .toList();
+        return PlannedRel.of(SortPlanner.planSort(inputs, keys, offset, rowCount), fields);
     }
 
     /** Omits the constant keys, so that a limit needs no further rows if no other key remains. */
@@ -261,7 +283,34 @@ final class RelPlanner {
         return OptionalLong.of(rowCount);
     }
 
-    private PlannedRel planUnion(Union union, List<ColumnReference> fields) {
+    /** The plans of {@link UnionPlanner#planParts}, and the requested expressions over their common columns. */
+    private record UnionParts(List<Subplan> plans, List<Expression> outputs) {}
+
+    /** Returns null, and plans nothing, unless {@code node} is a union below at most a few projections. */
+    private @Nullable UnionParts tryPlanUnionParts(QueryNode node, List<Expression> expressions) {
+        QueryNode source = node;
+        List<Map<ColumnReference, Expression>> projections = new ArrayList<>();
+        while (source instanceof Extend extend
+                && QueryNodes.isDeterministic(extend)
+                && projections.size() < JoinGraphBuilder.MAX_INLINED_PROJECTIONS) {
+            projections.add(QueryNodes.getDerivedColumns(extend));
+            source = extend.input();
+        }
+        if (!(source instanceof Union union) || isRecursiveTerm) {
+            return null;
+        }
+        List<Expression> inlined = new ArrayList<>(expressions);
+        projections.forEach(
+                values -> inlined.replaceAll(expression -> QueryNodes.substituteColumns(expression, values)));
+        List<ColumnReference> fields = List.copyOf(Predicates.findColumns(inlined));
+        List<Subplan> branches = planBranches(union, fields);
+        List<Subplan> plans = branches.size() == 1 ? branches : UnionPlanner.planParts(branches);
+        PlannedRel first = PlannedRel.of(plans.getFirst(), fields);
+        return new UnionParts(plans, inlined.stream().map(first::resolveFields).toList());
+    }
+
+    /** Returns at least one plan. */
+    private List<Subplan> planBranches(Union union, List<ColumnReference> fields) {
         List<Subplan> branches = new ArrayList<>();
         for (int index = 0; index < union.inputs().size(); index++) {
             if (!isEmpty(union.inputs().get(index))) {
@@ -271,12 +320,7 @@ final class RelPlanner {
                         planExpressions(union.inputs().get(index), values.isEmpty() ? List.of(Constant.TRUE) : values));
             }
         }
-        Subplan plan = switch (branches.size()) {
-            case 0 -> sources.planValues(fields, List.of());
-            case 1 -> branches.getFirst();
-            default -> UnionPlanner.planUnion(branches);
-        };
-        return PlannedRel.of(plan, fields);
+        return branches.isEmpty() ? List.of(sources.planValues(fields, List.of())) : branches;
     }
 
     /** Detects a branch that a predicate on a constant column excludes, and pins the value of that predicate. */

@@ -18,15 +18,21 @@ final class SortPlanner {
 
     /** Sorts by {@code keys}, which may be empty, and keeps {@code rowCount} rows after the first {@code offset}. */
     static Subplan planSort(Subplan input, List<SortKey> keys, long offset, long rowCount) {
+        return planSort(List.of(input), keys, offset, rowCount);
+    }
+
+    /** Like the other overload, for the concatenation of {@code inputs}. */
+    static Subplan planSort(List<Subplan> inputs, List<SortKey> keys, long offset, long rowCount) {
         if (keys.isEmpty() && offset == 0 && rowCount == Limit.UNLIMITED) {
-            return input;
+            return UnionPlanner.planUnion(inputs);
         }
         long neededRowCount = LongMath.saturatedAdd(offset, rowCount);
-        Subplan plan = input;
-        if (plan.locality().isPartitioned() && neededRowCount != Limit.UNLIMITED) {
-            plan = TopNBound.restrictIfCheaper(keepFirstRows(plan, keys, neededRowCount), keys, neededRowCount);
-        }
-        plan = plan.gatherRows();
+        Subplan plan = UnionPlanner.planUnion(inputs.stream()
+                .map(input -> input.locality().isPartitioned() && neededRowCount != Limit.UNLIMITED
+                        ? TopNBound.restrictIfCheaper(keepFirstRows(input, keys, neededRowCount), keys, neededRowCount)
+                        : input)
+                .map(Subplan::gatherRows)
+                .toList());
         if (!keys.isEmpty() && neededRowCount > MAX_TOP_N_ROW_COUNT) {
             PlanNode sort = new Sort(plan.node(), keys, offset);
             return plan.addNode(

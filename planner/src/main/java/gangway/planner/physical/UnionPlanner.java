@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -18,8 +19,34 @@ import java.util.stream.IntStream;
 final class UnionPlanner {
     private UnionPlanner() {}
 
+    /**
+     * Like {@link #planUnion}, but moves no rows, so that the caller can reduce them first. Returns one plan for each set of inputs
+     * that share a stage. All have the same columns.
+     */
+    static List<Subplan> planParts(List<Subplan> inputs) {
+        List<ColumnReference> columns = createColumns(inputs);
+        List<List<Subplan>> groups = new ArrayList<>();
+        for (Subplan input : inputs) {
+            groups.stream()
+                    .filter(group ->
+                            group.stream().allMatch(member -> canShareStage(member.locality(), input.locality())))
+                    .findFirst()
+                    .ifPresentOrElse(group -> group.add(input), () -> groups.add(Lists.newArrayList(input)));
+        }
+        return groups.stream().map(group -> planUnion(group, columns)).toList();
+    }
+
+    private static boolean canShareStage(Locality first, Locality second) {
+        return first.canShareStage(second) || !(first.isPartitioned() || second.isPartitioned());
+    }
+
     /** Concatenates {@code inputs}, which have the same column types and at least one column. */
     static Subplan planUnion(List<Subplan> inputs) {
+        return inputs.size() == 1 ? inputs.getFirst() : planUnion(inputs, createColumns(inputs));
+    }
+
+    /** Like the other overload, with {@code columns} as the result's. */
+    static Subplan planUnion(List<Subplan> inputs, List<ColumnReference> columns) {
         Locality locality = Collections.max(
                         inputs,
                         Comparator.comparing((Subplan input) -> input.locality().kind())
@@ -32,17 +59,22 @@ final class UnionPlanner {
             locality = locality.shareStage(branches.getLast().locality());
         }
         double rowCount = branches.stream().mapToDouble(Subplan::rowCount).sum();
-        List<ColumnReference> columns = IntStream.range(
-                        0, inputs.getFirst().columns().size())
-                .mapToObj(position -> createColumn(branches, position))
-                .toList();
+
         return new Subplan(
                 inputs.getFirst().context(),
-                new UnionAll(branches.stream().map(Subplan::node).toList()),
+                branches.size() == 1
+                        ? branches.getFirst().node()
+                        : new UnionAll(branches.stream().map(Subplan::node).toList()),
                 columns,
                 locality.withKeys(findCommonKeys(branches, columns)),
                 Cardinality.clampRowCount(rowCount),
                 branches.stream().mapToDouble(Subplan::work).sum());
+    }
+
+    private static List<ColumnReference> createColumns(List<Subplan> branches) {
+        return IntStream.range(0, branches.getFirst().columns().size())
+                .mapToObj(position -> createColumn(branches, position))
+                .toList();
     }
 
     /** The branches are taken to draw from the same values, except that each may contribute its own constant. */
