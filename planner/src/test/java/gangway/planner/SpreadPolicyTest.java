@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
+import gangway.columnar.LongVector;
+import gangway.columnar.StatisticsCollector;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.HotKeyMap;
 import gangway.plan.catalog.Spread;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +71,34 @@ class SpreadPolicyTest {
                 .hasSize(2);
         assertThat(getSpread("lines").columnId()).isEqualTo(2);
         assertThat(applyToBoth(Map.of())).isEmpty();
+    }
+
+    @Test
+    void guessesAKeyAndItsReferenceBeforeTheirLoadedPartsOverlap() {
+        for (String name : List.of("invoices", "receipts")) {
+            catalog.addTable(
+                    name,
+                    new Distribution.Hashed(List.of(0), SHARD_COUNT),
+                    ROW_COUNT,
+                    new Column("account", DataType.BIGINT, 10_000),
+                    new Column(name + "_number", DataType.BIGINT, 1),
+                    new Column("invoice_id", DataType.BIGINT, 1));
+            for (int columnId : new int[] {1, 2}) {
+                long firstValue = 2L * ROW_COUNT * (2 * catalog.getTable(name).id() + columnId);
+                StatisticsCollector values = new StatisticsCollector(DataType.BIGINT);
+                for (long start = firstValue; start < firstValue + ROW_COUNT; start += 1000) {
+                    values.addVector(
+                            new LongVector(LongStream.range(start, start + 1000).toArray(), null), 1000);
+                }
+                catalog.setColumnStatistics(name, columnId, values.build());
+            }
+        }
+
+        applyPolicy(Map.of(), countKeys("invoices", 0.5), countKeys("receipts", 0.5));
+
+        assertThat(List.of(
+                        getSpread("invoices").columnId(), getSpread("receipts").columnId()))
+                .containsOnly(2);
     }
 
     @Test

@@ -34,6 +34,9 @@ final class SpreadColumnChooser {
 
     private static final double SAME_NAME_SCORE = 0.5;
 
+    /** While two tables are loaded in parts, a key and a reference of the same name need not share any value yet. */
+    private static final double DISJOINT_VALUES_SCORE = 0.01;
+
     /** The serial ids of any two tables overlap, and often have the same name. */
     private static final double BOTH_UNIQUE_PENALTY = 0.6;
 
@@ -190,11 +193,14 @@ final class SpreadColumnChooser {
         double secondCount = second.statistics.estimateDistinctCount();
         double unionCount = first.statistics.merge(second.statistics).estimateDistinctCount();
         double commonCount = firstCount + secondCount - unionCount;
+        boolean hasSameName = first.column.name().equals(second.column.name());
         if (commonCount < MIN_CONTAINED_FRACTION * Math.min(firstCount, secondCount)) {
-            return 0;
+            return hasSameName && Math.max(first.getUniqueness(), second.getUniqueness()) == 1
+                    ? DISJOINT_VALUES_SCORE
+                    : 0;
         }
         double similarity = commonCount / unionCount
-                + (first.column.name().equals(second.column.name()) ? SAME_NAME_SCORE : 0)
+                + (hasSameName ? SAME_NAME_SCORE : 0)
                 - (Math.min(first.getUniqueness(), second.getUniqueness()) == 1 ? BOTH_UNIQUE_PENALTY : 0);
         return similarity * Math.max(first.getUniqueness(), second.getUniqueness());
     }
