@@ -9,6 +9,7 @@ import gangway.control.health.WorkerHealth;
 import gangway.control.query.FailureCause;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
+import gangway.planner.cost.Costs;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.LinkMonitor;
@@ -85,6 +86,11 @@ public final class WorkerDirectory {
                     LOG.warn("Could not verify the files of a commit on {}: {}", worker.getName(), failure.toString());
                     return List.of();
                 });
+    }
+
+    /** Returns whether all workers connect to each other in advance. */
+    public boolean hasFullMesh() {
+        return usesTls && catalog.get().getLiveWorkers().length <= Costs.MAX_FULL_MESH_WORKER_COUNT;
     }
 
     public WorkerHealth getHealth() {

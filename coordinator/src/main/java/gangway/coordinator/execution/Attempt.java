@@ -165,7 +165,8 @@ final class Attempt {
         if (next.plan().equals(plan)
                 && splitIndex == 0
                 && plan.findWrite() == null
-                && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT) {
+                && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT
+                && !services.workers().hasFullMesh()) {
             relay.addTinyExchanges(grant.grantIndex(), plan.stages());
         }
         List<StartQuery> messages = startMessages.createMessages(
