@@ -6,6 +6,8 @@ import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,9 +71,21 @@ public record DistributedPlan(
                 return false;
             }
         }
+        // Listing a replicated table's replicas for each task would take time quadratic in the workers.
+        Map<Long, BitSet> workersByReplicatedTable = new HashMap<>();
+        for (TableDefinition table : tables) {
+            if (table.isReplicated()) {
+                BitSet workers = new BitSet();
+                Arrays.stream(layout.getReadableReplicas(table.id(), 0)).forEach(workers::set);
+                workersByReplicatedTable.put(table.id(), workers);
+            }
+        }
         for (Task task : tasks) {
             for (ScanAssignment scan : task.scans()) {
-                if (!hasReplicas(layout, task.worker(), scan.tableId(), scan.shards())) {
+                BitSet workers = workersByReplicatedTable.get(scan.tableId());
+                if (workers == null
+                        ? !hasReplicas(layout, task.worker(), scan.tableId(), scan.shards())
+                        : scan.shards().length > 0 && !workers.get(task.worker())) {
                     return false;
                 }
             }
