@@ -1,10 +1,13 @@
 package gangway.planner.scheduling;
 
 import com.google.common.math.Quantiles;
+import com.google.common.primitives.Doubles;
 import gangway.columnar.KeyHash;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The workers' delays as one plan sees them. */
 final class WorkerLoads {
@@ -16,9 +19,17 @@ final class WorkerLoads {
 
     private static final double OVERLOAD_FACTOR = 4;
 
+    /** The median is that of a sample of at least this many workers, so that it costs a narrow plan the same in any cluster. */
+    private static final int MIN_SAMPLE_SIZE = 64;
+
     private final int[] liveWorkers;
     private final IntToDoubleFunction delayNanosByWorker;
     private final long seed;
+
+    /** Concurrent plans change the delays, and looking one up is slow, so each is read once. */
+    private double[] delayNanos;
+
+    private final BitSet readWorkers = new BitSet();
     private double medianNanos = Double.NaN;
 
     /** {@code delayNanosByWorker} tells how long a task currently waits on a worker, or NaN if that is unknown. */
@@ -26,11 +37,17 @@ final class WorkerLoads {
         this.liveWorkers = liveWorkers;
         this.delayNanosByWorker = delayNanosByWorker;
         seed = random.nextLong();
+        delayNanos = new double[liveWorkers.length];
     }
 
     /** Returns NaN if the delay is unknown. */
     double getDelayNanos(int worker) {
-        return delayNanosByWorker.applyAsDouble(worker);
+        if (!readWorkers.get(worker)) {
+            readWorkers.set(worker);
+            delayNanos = Doubles.ensureCapacity(delayNanos, worker + 1, delayNanos.length);
+            delayNanos[worker] = delayNanosByWorker.applyAsDouble(worker);
+        }
+        return delayNanos[worker];
     }
 
     /** Returns the median delay if tasks mostly wait for cores, and otherwise 0. */
@@ -40,8 +57,8 @@ final class WorkerLoads {
 
     /** Returns a positive number that grows with the worker's delay. */
     double getLoad(int worker) {
-        double delayNanos = getDelayNanos(worker);
-        return IDLE_DELAY_NANOS + (Double.isNaN(delayNanos) ? getMedianNanos() : delayNanos);
+        double nanos = getDelayNanos(worker);
+        return IDLE_DELAY_NANOS + (Double.isNaN(nanos) ? getMedianNanos() : nanos);
     }
 
     /** Returns {@link #getLoad} times a random factor. */
@@ -51,7 +68,6 @@ final class WorkerLoads {
 
     /** Returns the {@code count} of {@code workers} with the least {@link #drawLoad load}, except those far above the median of these. */
     int[] selectLeastLoaded(int[] workers, int count) {
-        // Concurrent plans change the delays, so each is read once.
         long[] entries = new long[workers.length];
         // The bits of a positive float sort like its value.
         Arrays.setAll(
@@ -78,8 +94,10 @@ final class WorkerLoads {
 
     private double getMedianNanos() {
         if (Double.isNaN(medianNanos)) {
-            double[] knownDelays = Arrays.stream(liveWorkers)
-                    .mapToDouble(delayNanosByWorker)
+            int stride = Math.max(1, liveWorkers.length / MIN_SAMPLE_SIZE);
+            double[] knownDelays = IntStream.iterate(
+                            Math.floorMod(seed, stride), index -> index < liveWorkers.length, index -> index + stride)
+                    .mapToDouble(index -> getDelayNanos(liveWorkers[index]))
                     .filter(Double::isFinite)
                     .toArray();
             medianNanos = knownDelays.length == 0 ? 0 : Quantiles.median().computeInPlace(knownDelays);
