@@ -64,8 +64,9 @@ final class ReplicaChooser {
      * Spreads the partitions evenly, except where fewer tasks or the workers' load make another choice faster.
      *
      * @param isShuffled whether each task has a stream for each task of another stage
+     * @param isWrite whether the tasks also wait for disks and replicas, which their work omits
      */
-    int[] chooseByLoad(double[] workByPartition, boolean isShuffled) {
+    int[] chooseByLoad(double[] workByPartition, boolean isShuffled, boolean isWrite) {
         int candidateCount = allCandidates.cardinality();
         double taskWork = Quantiles.median()
                         .computeInPlace(Arrays.stream(activePartitions)
@@ -74,7 +75,7 @@ final class ReplicaChooser {
                 * Math.ceilDiv(activePartitions.length, candidateCount);
         int taskCount = Math.min(candidateCount, activePartitions.length);
         int streamCount = isShuffled ? taskCount : 1;
-        if (Costs.shouldCombineTasks(taskWork, taskCount, streamCount, loads.getBacklogNanos())) {
+        if (Costs.shouldCombineTasks(taskWork, isWrite ? 1 : taskCount, streamCount, loads.getBacklogNanos())) {
             double taskOverhead = Costs.estimateTaskOverhead(taskWork, streamCount);
             return new PartitionCombiner(candidatesByPartition, workByPartition, taskOverhead, loads)
                     .assignPartitions(rotation);
