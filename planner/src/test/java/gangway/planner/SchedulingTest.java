@@ -96,6 +96,17 @@ class SchedulingTest {
     }
 
     @Test
+    void invalidatesAPlanWhoseWorkerLosesAReplicatedTable() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        DistributedPlan plan = catalog.planQuery(planner, "SELECT region FROM shipments JOIN lanes USING (lane_id)");
+        assertThat(plan.isValid(catalog)).isTrue();
+
+        catalog.setReplicas("lanes", 0, 0, 1, 3);
+
+        assertThat(plan.isValid(catalog)).isFalse();
+    }
+
+    @Test
     void scalesEstimateByWorkFactorAndVectorOnlyByLargeOne() {
         FakeCatalog catalog = FakeCatalog.createFreight(4);
         BoundQuery query = catalog.bindQuery(planner, "SELECT sum(amount) FROM charges");

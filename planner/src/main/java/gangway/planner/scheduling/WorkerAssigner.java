@@ -223,7 +223,8 @@ final class WorkerAssigner {
         } else if (stage.isSleeping) {
             workerByPartition = chooser.chooseEvenly();
         } else {
-            workerByPartition = chooser.chooseByLoad(stage.divideWork(partitions, layout), stage.isShuffled(), stage.root instanceof TableWrite);
+            workerByPartition = chooser.chooseByLoad(
+                    stage.divideWork(partitions, layout), stage.isShuffled(), stage.root instanceof TableWrite);
         }
         if (!stage.isSleeping && leveler.isActive()) {
             leveler.movePartitions(
