@@ -97,18 +97,8 @@ class RequestIdTest extends ClientTestBase {
     @CsvSource({"2, 2", "3, 10", "600, 600"})
     void simpleModeBatchTakesEffectOnce(int originalCount, int repeatCount) throws SQLException {
         for (int rowCount : List.of(originalCount, repeatCount)) {
-            try (Connection connection = openSimpleConnection();
-                    Statement statement = connection.createStatement()) {
-                statement.execute(setId);
-                for (int index = 0; index < rowCount; index++) {
-                    statement.addBatch("INSERT INTO report VALUES (101)");
-                }
-                try {
-                    statement.executeBatch();
-                } catch (BatchUpdateException exception) {
-                    // The server refuses a repeated statement before which the client has paused.
-                    assertThat(exception.getSQLState()).isIn("0A000", "23505");
-                }
+            try (Connection connection = openSimpleConnection()) {
+                sendBatch(connection, requestId, "INSERT INTO report VALUES (101)", rowCount);
             }
         }
 
@@ -132,6 +122,19 @@ class RequestIdTest extends ClientTestBase {
         }
 
         client.assertRows("SELECT n FROM report WHERE n > 100 ORDER BY n", "101", "102", "102", "103");
+    }
+
+    static void sendBatch(Connection connection, String id, String sql, int statementCount) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET gangway.request_id = '%s'".formatted(id));
+            for (int index = 0; index < statementCount; index++) {
+                statement.addBatch(sql);
+            }
+            statement.executeBatch();
+        } catch (BatchUpdateException exception) {
+            // The server refuses a repeated statement before which the client has paused.
+            assertThat(exception.getSQLState()).isIn("0A000", "23505");
+        }
     }
 
     private Connection openSimpleConnection() throws SQLException {

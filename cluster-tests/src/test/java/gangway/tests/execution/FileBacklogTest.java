@@ -4,6 +4,7 @@ import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -93,6 +95,27 @@ final class FileBacklogTest {
                     .hasMessageContaining("has too many segments");
             cluster.executeSql("CREATE TABLE rates (id int)", "INSERT INTO rates VALUES (1)");
             assertThat(cluster.queryRows("SELECT id FROM rates")).containsExactly("1");
+        }
+    }
+
+    /** The tables take 38,000 of about 48,000 segments, and the dropped ones would take another 12,000. */
+    @Test
+    void keepsTheLatestHistoryBesideManySegments() throws Exception {
+        try (TestCluster cluster = startCluster(/* workerCount= */ 1)) {
+            cluster.executeSql("CREATE TEAM reports", "CREATE SCHEMA reports AUTHORIZATION reports");
+            for (int tableIndex = 0; tableIndex < 50; tableIndex++) {
+                createTable(cluster, "reports", tableIndex);
+                if (tableIndex >= 38) {
+                    cluster.executeSql("DROP TABLE reports.day_" + tableIndex);
+                }
+            }
+
+            String keptSql = "SELECT count(*) FROM gangway.table_history WHERE table_name IN ('day_38', 'day_49')";
+            await().atMost(Duration.ofMinutes(2))
+                    .during(Duration.ofSeconds(15))
+                    .untilAsserted(() -> assertThat(cluster.queryRows(keptSql)).containsExactly("1"));
+            cluster.executeSql("UNDROP TABLE reports.day_49");
+            assertThat(cluster.queryRows("SELECT count(*) FROM reports.day_49")).containsExactly("20000");
         }
     }
 
