@@ -17,7 +17,7 @@ The qualified name is not unique, and only the defaults of existing tables were 
 `SequenceReference` adds the table's name while the qualified name is ambiguous (from cluster version 2 on). `SequenceDependents` resolves each reference of a default, view or function in the catalog before
 the statement, and formats the same sequence in the catalog after it. `UNDROP` and `RESTORE TABLE` resolve by the names of the past, and make the default fail if a later sequence may have the name. A restored copy names its own sequences.
 
-A view of 0.6.0 has the name as written, and used its reader's search path. It now uses the path that it stored at its creation, as an old `RETURN` body does.
+A view or a parameter's default of 0.6.0 has the name as written, and used its reader's search path. It now uses the path that it stored at its creation, as an old `RETURN` body does.
 
 ## Options that failed
 

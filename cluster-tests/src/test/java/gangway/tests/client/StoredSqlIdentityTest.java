@@ -242,18 +242,30 @@ final class StoredSqlIdentityTest extends ClientTestBase {
         analyst.execute(
                 "CREATE TABLE shared.bills (id int GENERATED ALWAYS AS IDENTITY (START 100))",
                 "CREATE TABLE bills (id serial)");
+        List<ColumnDefinition> columns = List.of(new ColumnDefinition(0, "id", DataType.INTEGER, true));
         String sql = "SELECT nextval('bills_id_seq')::int";
         importOldFunction("take_id", sql, FunctionHeader.Result.VALUE, "take_id");
         importDefinition(new ViewDefinition(
-                1,
-                new QualifiedName("shared", "next_ids"),
-                List.of(new ColumnDefinition(0, "id", DataType.INTEGER, true)),
-                sql,
-                List.of("shared"),
-                List.of()));
+                1, new QualifiedName("shared", "next_ids"), columns, sql, List.of("shared"), List.of()));
 
         analyst.assertRows("SELECT shared.take_id()", "100");
         analyst.assertRows("TABLE shared.next_ids", "101");
+
+        importDefinition(new ViewDefinition(
+                        1,
+                        new QualifiedName("shared", "echo_id(integer)"),
+                        columns,
+                        "SELECT $1",
+                        List.of("shared"),
+                        List.of())
+                .withFunction(new FunctionHeader(
+                        List.of(new FunctionHeader.Parameter("id", DataType.INTEGER, "nextval('bills_id_seq')")),
+                        FunctionHeader.Result.VALUE,
+                        false,
+                        true,
+                        FunctionHeader.Volatility.VOLATILE,
+                        null)));
+        analyst.assertRows("SELECT shared.echo_id()", "102");
     }
 
     @Test

@@ -12,7 +12,6 @@ import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
-import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.bound.BoundExpression.NullIf;
 import gangway.sql.bound.BoundExpression.SetReturningCall;
 import gangway.sql.syntax.SqlExpression;
@@ -196,10 +195,9 @@ final class CallAnalyzer {
                         builtIn,
                         /* isInCalledFunction= */ context.viewDepth == 0 && !context.functionStack.isEmpty());
             }
-            ViewDefinition view = scope.view();
             return assignId(
-                    view != null && PathFunctions.hasUnqualifiedSequence(name, resolved)
-                            ? PathFunctions.replaceCall(name, resolved, view.searchPath())
+                    scope.hasCreatorPath() && PathFunctions.hasUnqualifiedSequence(name, resolved)
+                            ? PathFunctions.replaceCall(name, resolved, scope.searchPath())
                             : expressions.applyPathSetting(name, resolved),
                     call);
         } catch (SqlException exception) {

@@ -81,21 +81,23 @@ public final class FunctionBodyAnalyzer {
         context.enableFunctions(relations, searchPath);
         FunctionHeader header = requireNonNull(function.function());
         List<Expression> arguments = header.parameters().stream()
-                .map(parameter -> analyzeDefault(context, parameter))
+                .map(parameter -> analyzeDefault(context, function, parameter))
                 .toList();
         FunctionBodyAnalyzer body =
                 new FunctionBodyAnalyzer(context, Scope.createRoot(searchPath, true), function, arguments);
         var _ = header.result() == FunctionHeader.Result.VALUE ? body.analyzeValue() : body.analyzeRows();
     }
 
-    static Expression analyzeDefault(AnalysisContext context, FunctionHeader.Parameter parameter) {
+    static Expression analyzeDefault(
+            AnalysisContext context, ViewDefinition function, FunctionHeader.Parameter parameter) {
         // The recorder would take the positions of the default's text for those of the text that calls the function.
         AnalysisContext defaultContext = context.references.isRecording()
                 ? new AnalysisContext(null, _ -> null, new ParameterCollector(List.of(), null))
                 : context;
         return WriteAnalyzer.analyzeDefault(
                 defaultContext,
-                new ColumnDefinition(0, parameter.name(), parameter.type(), true).withDefault(parameter.defaultSql()));
+                new ColumnDefinition(0, parameter.name(), parameter.type(), true).withDefault(parameter.defaultSql()),
+                function.searchPath());
     }
 
     /** Returns the value of the query's first row, or NULL if it has none. */

@@ -164,7 +164,7 @@ final class FunctionCallAnalyzer {
         for (int index = 0; index < arguments.length; index++) {
             arguments[index] = indexes.contains(index)
                     ? context.recordCoercions(resolved.arguments().get(indexes.indexOf(index)))
-                    : FunctionBodyAnalyzer.analyzeDefault(context, parameters.get(index));
+                    : FunctionBodyAnalyzer.analyzeDefault(context, function, parameters.get(index));
         }
         if (!scope.isInView()) {
             context.readRelations.add(function);

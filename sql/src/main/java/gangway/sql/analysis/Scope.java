@@ -71,6 +71,11 @@ record Scope(
         return view != null && view.function() == null;
     }
 
+    /** Returns whether {@code searchPath} was stored with this scope's text: a view, a {@code RETURN} body or a parameter's default. */
+    boolean hasCreatorPath() {
+        return view != null || (isStoredText && clause == Clause.DEFAULT && !searchPath.isEmpty());
+    }
+
     Scope createChild(Namespace names, Clause childClause) {
         return new Scope(this, names, childClause, block, null, searchPath, isStoredText, view, functionArguments);
     }

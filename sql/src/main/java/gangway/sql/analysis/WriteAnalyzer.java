@@ -403,7 +403,12 @@ final class WriteAnalyzer {
 
     /** Analyzes the {@code DEFAULT} expression of a column of the catalog. */
     static Expression analyzeDefault(AnalysisContext context, ColumnDefinition column) {
-        Expression value = analyzeDefaultText(context, Scope.createRoot(List.of(), true), column);
+        return analyzeDefault(context, column, List.of());
+    }
+
+    /** {@code searchPath} is that of the default's creator, or empty if it is not stored. */
+    static Expression analyzeDefault(AnalysisContext context, ColumnDefinition column, List<String> searchPath) {
+        Expression value = analyzeDefaultText(context, Scope.createRoot(searchPath, true), column);
         StoredLiterals.requireFixedValues(column, value);
         return value;
     }
