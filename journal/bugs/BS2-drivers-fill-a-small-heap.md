@@ -45,7 +45,7 @@ but 146 of a worker's 158 MiB were briefly alive.
 
 `SpaceShortageTest.finishesQueriesWhoseDriversExceedTheHeap` failed without `DriverLimit`. The workload of `finishesQueriesWhoseFirstDriversExceedTheHeap`
 failed on 32 cores without the reservation at a spill. No test has 240 queries, because their 100 to 120 s are too close to the clients' timeout.
-`MemoryPoolTest` covers the accounting.
+`MemoryPoolTest` covers the accounting. `MemoryAccountingTest.countsTheBuffersOfManyDrivers` shows what stays uncounted, and is expected to fail.
 
 ## Cost
 

@@ -34,6 +34,15 @@ These were rejected on paper.
 - Keeping the default for an added column gives a total of NULL or 0 once a view is changed to read that column.
 - Without the view's time, a view that was created again after a rotation cannot be told from one that followed its table.
 
+## Renames before cluster version 2 (open)
+
+No fix is possible. Two catalogs were built under the rules of version 1. In one, `a` and `b` swapped names by three renames after a snapshot. In the other, they had the final names all along, and the table
+got three changes that renamed nothing. A recursive comparison found the catalogs equal, and segments identify their columns by id. So no answer is right for both. Managers of 0.7.0 cannot record
+more before the finalization, because their state must equal that of 0.6.0.
+
+An error for both was rejected. It would make a snapshot unreadable for good after an upgrade, if its table had since got a constraint or a default. The values are those of the snapshot, under the names that 0.6.0 showed.
+`CatalogHistoryTest.keepsTheNameBeforeARenameOfClusterVersion1` is expected to fail.
+
 ## Test
 
 `PastDefinitionTest`, and `OddObjectRestoreTest.savesTheSnapshotOfAHistoryTableAndDroppedColumns`. `RandomRestoreTest` compares each restored copy with what its table showed.

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Memory that grows with the plan or the width of the rows is counted, and bounded where it can be. */
 final class MemoryAccountingTest {
@@ -51,6 +52,21 @@ final class MemoryAccountingTest {
         assertThat(table.tryResize(12 << 20)).isTrue();
         assertThat(table.tryResize(13 << 20)).isFalse();
         assertThat(host.memory.usedBytes).isEqualTo(12 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "BS2: the first 1 MiB of each driver is not counted", withExceptions = AssertionError.class)
+    void countsTheBuffersOfManyDrivers() {
+        try (TaskResources resources = new TaskResources(host)) {
+            for (int index = 0; index < 100; index++) {
+                resources.addDriver();
+                Stream.generate(resources::createReservation).limit(8).forEach(buffer -> {
+                    var _ = buffer.tryResize(128 << 10);
+                });
+            }
+
+            assertThat(host.memory.usedBytes).isGreaterThan(50L << 20);
+        }
     }
 
     @Test
