@@ -55,6 +55,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Detect conflicts by row, and compact beside updates](row-conflicts.md)
 - [Give a small insert few writers](small-inserts.md)
 - [Keep the writers' schedule during a cold close](writes-during-close.md)
+- [Large writes beside a close](large-writes-beside-a-close.md)
 - [Parse CSV on bytes, and read a user's file twice](csv-reading.md)
 - [Refuse a file that has two readings](loader-ambiguity.md)
 - [Load CSV and Parquet faster](load-speed.md)

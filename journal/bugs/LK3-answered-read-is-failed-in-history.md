@@ -23,5 +23,4 @@ The wait ends after 3 s without a leader, because running queries are promised t
 
 ## Cost
 
-While the query history is on, each read with a ticket waits for one more log entry. On a saturated machine, one pgbench client's small reads took 9.4 and 9.0 ms,
-alternating with 8.7 and 5.3 ms for 0.6.0.
+While the query history is on, each read with a ticket waits for one more log entry. That is [about 1.5 ms](../cost-of-fixes-0.7.0.md#lookups) on an idle machine.
