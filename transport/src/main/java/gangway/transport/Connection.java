@@ -46,6 +46,7 @@ final class Connection implements FrameDecoder.Sink {
     /** Set while a thread, a loop task or a pending write-readiness event is responsible for the outbound queue. */
     private final AtomicBoolean hasWriter = new AtomicBoolean(true);
 
+    private volatile @Nullable SocketChannel socket;
     private volatile @Nullable SelectionKey key;
     private volatile @Nullable ByteChannel stream;
     private volatile @Nullable NodeAddress peer;
@@ -63,6 +64,10 @@ final class Connection implements FrameDecoder.Sink {
         this.loop = loop;
         this.peer = peer;
         outbound.addFrame(handshake);
+    }
+
+    void setSocket(SocketChannel channel) {
+        socket = channel;
     }
 
     void setEstablishingThread(Thread thread) {
@@ -233,14 +238,16 @@ final class Connection implements FrameDecoder.Sink {
 
     /** See {@link Transport#hasLocalBacklog}. */
     boolean hasLocalBacklog() {
-        SelectionKey attachedKey = key;
-        if (attachedKey == null) {
+        SocketChannel channel = socket;
+        if (channel == null || !channel.isOpen()) {
             return false;
         }
-        SocketChannel socket = (SocketChannel) attachedKey.channel();
+        if (key == null) {
+            return !TcpSendQueue.isConnecting(channel);
+        }
         try {
-            return socket.socket().getInputStream().available() > 0
-                    || (outbound.getByteCount() > 0 && !TcpSendQueue.hasUndeliveredBytes(socket));
+            return channel.socket().getInputStream().available() > 0
+                    || (outbound.getByteCount() > 0 && !TcpSendQueue.hasUndeliveredBytes(channel));
         } catch (IOException _) {
             // The socket is closed.
             return false;
@@ -249,8 +256,10 @@ final class Connection implements FrameDecoder.Sink {
 
     /** See {@link Transport#isKernelSilent}. */
     boolean isKernelSilent(Duration duration) {
-        SelectionKey attachedKey = key;
-        return attachedKey != null && TcpSendQueue.isUnacknowledged((SocketChannel) attachedKey.channel(), duration);
+        SocketChannel channel = socket;
+        return channel == null
+                || TcpSendQueue.isConnecting(channel)
+                || TcpSendQueue.isUnacknowledged(channel, duration);
     }
 
     /** Probes a peer that has been silent since the last send, and closes the connection if it stays silent. */

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 public final class TcpSendQueue {
     private static final int TCP_INFO = 11;
     private static final int TCP_ESTABLISHED = 1;
+    private static final int TCP_SYN_SENT = 2;
     private static final int TCP_CLOSE_WAIT = 8;
     private static final int STATE_OFFSET = 0;
     private static final int UNACKNOWLEDGED_SEGMENTS_OFFSET = 24;
@@ -25,28 +26,36 @@ public final class TcpSendQueue {
 
     /** Returns whether the connection is open, and its peer has yet to acknowledge some written bytes. */
     public static boolean hasUndeliveredBytes(SocketChannel socket) {
-        return hasUndeliveredBytes(socket, _ -> true);
+        return testInfo(socket, TcpSendQueue::hasUndeliveredBytes);
     }
 
     /** Returns whether there are such bytes, the peer's receive window is open, and no acknowledgement has arrived for {@code duration}. */
     static boolean isUnacknowledged(SocketChannel socket, Duration duration) {
-        return hasUndeliveredBytes(
+        return testInfo(
                 socket,
-                info -> info.get(JAVA_INT, PEER_WINDOW_BYTES_OFFSET) != 0
+                info -> hasUndeliveredBytes(info)
+                        && info.get(JAVA_INT, PEER_WINDOW_BYTES_OFFSET) != 0
                         && info.get(JAVA_INT, ACKNOWLEDGEMENT_AGE_MILLIS_OFFSET) >= duration.toMillis());
     }
 
-    private static boolean hasUndeliveredBytes(SocketChannel socket, Predicate<MemorySegment> condition) {
+    /** Returns whether the socket has sent its SYN, and waits for the answer. */
+    static boolean isConnecting(SocketChannel socket) {
+        return testInfo(socket, info -> info.get(JAVA_BYTE, STATE_OFFSET) == TCP_SYN_SENT);
+    }
+
+    private static boolean hasUndeliveredBytes(MemorySegment info) {
+        int state = info.get(JAVA_BYTE, STATE_OFFSET);
+        return (state == TCP_ESTABLISHED || state == TCP_CLOSE_WAIT)
+                && (info.get(JAVA_INT, UNACKNOWLEDGED_SEGMENTS_OFFSET) != 0
+                        || info.get(JAVA_INT, UNSENT_BYTES_OFFSET) != 0);
+    }
+
+    private static boolean testInfo(SocketChannel socket, Predicate<MemorySegment> condition) {
         try (Arena arena = Arena.ofConfined()) {
             // A failed call leaves the zeros, which are no state of an open connection.
             MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
             NativeSockets.readTcpOption(socket, TCP_INFO, info);
-            int state = info.get(JAVA_BYTE, STATE_OFFSET);
-            return socket.isOpen()
-                    && (state == TCP_ESTABLISHED || state == TCP_CLOSE_WAIT)
-                    && (info.get(JAVA_INT, UNACKNOWLEDGED_SEGMENTS_OFFSET) != 0
-                            || info.get(JAVA_INT, UNSENT_BYTES_OFFSET) != 0)
-                    && condition.test(info);
+            return socket.isOpen() && condition.test(info);
         }
     }
 }

@@ -166,16 +166,16 @@ public final class Transport implements AutoCloseable {
         return !isInTlsHandshake(peer) && (readNanos == null || readNanos.get() - startNanos < 0);
     }
 
-    /** Returns whether this node has yet to read bytes of {@code peer}, or to write a frame for it although the socket is empty. */
+    /** Returns whether this node has yet to read bytes of {@code peer}, to connect to it, or to write a frame although the socket is empty. */
     public boolean hasLocalBacklog(NodeAddress peer) {
         Connection connection = connections.get(peer);
         return connection != null && connection.hasLocalBacklog();
     }
 
-    /** Returns whether the kernel of {@code peer} could take waiting bytes, but has acknowledged nothing for {@code duration}. */
+    /** Returns whether the kernel of {@code peer} has accepted no connection, or could take waiting bytes but has acknowledged nothing for {@code duration}. */
     public boolean isKernelSilent(NodeAddress peer, Duration duration) {
         Connection connection = connections.get(peer);
-        return connection != null && connection.isKernelSilent(duration);
+        return connection == null || connection.isKernelSilent(duration);
     }
 
     /** Returns whether a connection with {@code peer} is open. After the loss of another one, that shows that its process still runs. */
@@ -209,6 +209,7 @@ public final class Transport implements AutoCloseable {
 
     /** Connects to {@code peer} unless it is null, and performs the TLS handshake, on a new virtual thread. */
     private void establishConnection(Connection connection, SocketChannel socket, @Nullable NodeAddress peer) {
+        connection.setSocket(socket);
         connection.setEstablishingThread(Thread.startVirtualThread(() -> {
             // An interrupt closes the socket and ends the blocking call.
             Runnable interruption = Thread.currentThread()::interrupt;

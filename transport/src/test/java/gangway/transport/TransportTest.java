@@ -2,6 +2,7 @@ package gangway.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -274,9 +275,14 @@ final class TransportTest {
     /** The peer never reads, so its kernel first acknowledges the bytes and then closes its window. */
     @Test
     void treatsNoKernelOfAStalledProcessAsSilent() throws Exception {
-        try (Node sender = new Node(0, LONG_TIMEOUT);
+        try (Closer resources = Closer.create();
+                Node sender = new Node(0, LONG_TIMEOUT);
                 ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             NodeAddress peer = new NodeAddress("127.0.0.1", server.getLocalPort());
+            assertThat(sender.transport.isKernelSilent(peer, Duration.ofMillis(500)))
+                    .isTrue();
+            sender.transport.ensureConnection(peer);
+            resources.register(server.accept());
             for (int byteCount : new int[] {1, 30 << 20}) {
                 sender.transport.sendFrame(peer, Frame.copyOf(new byte[byteCount]));
                 for (int count = 0; count < 20; count++) {

@@ -10,6 +10,7 @@ import gangway.control.catalog.FailureDomains;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
+import gangway.control.protocol.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ public final class HealthAggregator {
     /** A worker is suspected with this fraction of the links that a verdict needs. */
     private static final int SUSPICION_DIVISOR = 3;
 
+    /** A worker's process counts as running for this long after a heartbeat. */
+    static final long HEARTBEAT_RETENTION_MILLIS = Timeouts.HEARTBEAT_INTERVAL_MILLIS + 300;
+
     private static final int MIN_SLOW_REPORT_COUNT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
@@ -40,6 +44,7 @@ public final class HealthAggregator {
     /** A reporter is a node of the {@link LinkGraph}. */
     private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
 
+    private final Map<Integer, Long> heartbeatMillisByWorker = new HashMap<>();
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
     private final RepeatedOutages outages = new RepeatedOutages();
     private Set<Integer> unreachableWorkers = Set.of();
@@ -60,6 +65,10 @@ public final class HealthAggregator {
                         ? nowMillis
                         : previous.brokenSinceMillis().getOrDefault(index, nowMillis));
         evidenceByReporter.put(reporter, new Evidence(report, brokenSinceMillis, nowMillis));
+    }
+
+    public void recordHeartbeat(int workerIndex, long nowMillis) {
+        heartbeatMillisByWorker.put(workerIndex, nowMillis);
     }
 
     public ClusterHealth computeHealth(List<Worker> workers, Set<Integer> degradedWorkers, long nowMillis) {
@@ -122,11 +131,27 @@ public final class HealthAggregator {
         LinkGraph links = new LinkGraph(workers, reportersByAddress.size(), maxLinkCount);
         evidenceByReporter.forEach((reporter, evidence) -> evidence.brokenSinceMillis()
                 .forEach((workerIndex, sinceMillis) -> {
-                    if (isAlive.test(workerIndex)) {
+                    if (!isAlive.test(workerIndex)) {
+                        return;
+                    }
+                    if (isBusy(workerIndex, evidence.report(), sinceMillis, nowMillis)) {
+                        links.addSuspicion(workerIndex);
+                    } else {
                         links.addLink(reporter, workerIndex, nowMillis - sinceMillis);
                     }
                 }));
         return links;
+    }
+
+    /**
+     * Acknowledgements show that the network works, and heartbeats that the process runs, so the worker is only behind with its
+     * reads. That explanation expires, because a proxy acknowledges bytes too.
+     */
+    private boolean isBusy(int workerIndex, HealthReport report, long brokenSinceMillis, long nowMillis) {
+        return report.acknowledgingWorkers().contains(workerIndex)
+                && heartbeatMillisByWorker.getOrDefault(workerIndex, Long.MIN_VALUE)
+                        > nowMillis - HEARTBEAT_RETENTION_MILLIS
+                && nowMillis - brokenSinceMillis < LinkGraph.PERSISTENCE_MILLIS;
     }
 
     /**

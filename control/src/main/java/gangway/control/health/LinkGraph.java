@@ -67,6 +67,11 @@ final class LinkGraph {
         addEnd(coordinatorCount + workerIndex);
     }
 
+    /** Counts a silent link in {@link #countLinks}, but not toward a verdict. */
+    void addSuspicion(int workerIndex) {
+        linkCounts[coordinatorCount + workerIndex]++;
+    }
+
     /** Returns the number of new links that suffices for a verdict. */
     int getRequiredWeight() {
         return requiredWeight;

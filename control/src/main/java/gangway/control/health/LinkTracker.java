@@ -69,7 +69,7 @@ public final class LinkTracker {
         /** Returns whether this node has yet to read bytes of the worker, or to write a message although the socket is empty. */
         boolean hasLocalBacklog(int workerIndex);
 
-        /** Returns whether the worker's kernel could take waiting bytes, but has acknowledged nothing for {@code duration}. */
+        /** Returns whether the worker's kernel has accepted no connection, or has left bytes unacknowledged for {@code duration}. */
         boolean isKernelSilent(int workerIndex, Duration duration);
 
         /** The future fails if the connection is lost, or after {@link #MAX_TIMEOUT}. */
@@ -181,6 +181,11 @@ public final class LinkTracker {
     /** Like {@link #findBrokenLinks}, but without the tolerance of a process, for a reaction that discards no work. */
     public Set<Integer> findSilentLinks(Duration minTimeout) {
         return findUnansweredLinks(minTimeout, Math.round(timeoutTicks));
+    }
+
+    /** Returns whether the worker's kernel acknowledges what this node sends, so that the network is not the cause of its silence. */
+    public boolean isAcknowledging(int workerIndex) {
+        return !network.isKernelSilent(workerIndex, SilenceDetector.TICK_INTERVAL);
     }
 
     private Set<Integer> findUnansweredLinks(Duration minTimeout, long processTimeoutTicks) {

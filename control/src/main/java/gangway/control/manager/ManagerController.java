@@ -5,6 +5,7 @@ import gangway.columnar.ClusterVersion;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ReleaseVersion;
+import gangway.control.catalog.Worker;
 import gangway.control.health.HealthAggregator;
 import gangway.control.health.SpeedMonitor;
 import gangway.control.protocol.AbsentManager;
@@ -173,7 +174,13 @@ public final class ManagerController {
                 hasNewEvidence = true;
             }
             case ManagerMessage.LoadReport report -> loadRelay.onReport(sender, report, nowMillis);
-            case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
+            case ManagerMessage.Heartbeat heartbeat -> {
+                workerMonitor.onHeartbeat(heartbeat, timeMillis);
+                Worker worker = context.state.findWorker(heartbeat.identity().name());
+                if (worker != null && worker.isBoot(heartbeat.identity().bootId())) {
+                    healthAggregator.recordHeartbeat(worker.index(), nowMillis);
+                }
+            }
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
             case ManagerMessage.SpaceShortage shortage -> workerMonitor.onSpaceShortage(shortage, timeMillis);
             case ManagerMessage.DiskReport report -> workerMonitor.onDiskReport(report);

@@ -106,6 +106,7 @@ public sealed interface ManagerMessage
      *
      * @param workerIndex the sender's index, or {@link #COORDINATOR}
      * @param unreachableWorkers the address that the sender has probed in vain, by worker index
+     * @param acknowledgingWorkers those of them whose kernels still acknowledge the sender's bytes
      */
     record HealthReport(
             int workerIndex,
@@ -113,9 +114,31 @@ public sealed interface ManagerMessage
             Set<Integer> slowWorkers,
             boolean isStopping,
             boolean isDiskStalled,
-            @SinceVersion(2) boolean isWarmingUp)
+            @SinceVersion(2) boolean isWarmingUp,
+            @SinceVersion(2) Set<Integer> acknowledgingWorkers)
             implements ManagerMessage {
         public static final int COORDINATOR = -1;
+
+        public HealthReport(
+                int workerIndex,
+                Map<Integer, String> unreachableWorkers,
+                Set<Integer> slowWorkers,
+                boolean isStopping,
+                boolean isDiskStalled,
+                boolean isWarmingUp) {
+            this(workerIndex, unreachableWorkers, slowWorkers, isStopping, isDiskStalled, isWarmingUp, Set.of());
+        }
+
+        public HealthReport withAcknowledgingWorkers(Set<Integer> workerIndexes) {
+            return new HealthReport(
+                    workerIndex,
+                    unreachableWorkers,
+                    slowWorkers,
+                    isStopping,
+                    isDiskStalled,
+                    isWarmingUp,
+                    workerIndexes);
+        }
 
         /** Omits the workers that have since registered at another address. */
         public Set<Integer> selectUnreachableWorkers(List<Worker> workers) {

@@ -20,6 +20,7 @@ final class HealthAggregatorTest {
     private List<Worker> workers = createWorkers(32, 4);
 
     private final HealthAggregator aggregator = new HealthAggregator();
+    private Set<Integer> acknowledgingWorkers = Set.of();
 
     @Test
     void blamesTheWorkerThatAllBrokenLinksShareUntilTheReportsEnd() {
@@ -104,6 +105,39 @@ final class HealthAggregatorTest {
 
         reportLinks(0, 149, 5);
         assertThat(findUnreachableWorkers(0)).containsExactly(5);
+    }
+
+    @Test
+    void blamesAWorkerThatAcknowledgesOnlyWithoutItsHeartbeats() {
+        acknowledgingWorkers = Set.of(5);
+        List.of(0, 5).forEach(index -> aggregator.recordHeartbeat(index, 0));
+        reportFromPeers(0, 0, 5);
+
+        assertThat(findUnreachableWorkers(HealthAggregator.HEARTBEAT_RETENTION_MILLIS - 1))
+                .containsExactly(0);
+        assertThat(findUnreachableWorkers(HealthAggregator.HEARTBEAT_RETENTION_MILLIS))
+                .containsExactlyInAnyOrder(0, 5);
+    }
+
+    @Test
+    void avoidsAPausedHostOnceItsFirstHeartbeatIsOverdue() {
+        acknowledgingWorkers = Set.of(4, 5, 6, 7);
+        List.of(5, 6, 7).forEach(index -> aggregator.recordHeartbeat(index, 0));
+        reportFromPeers(0, 4, 5, 6, 7);
+
+        assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(4, 5, 6, 7);
+    }
+
+    @Test
+    void blamesAWorkerBehindAProxyOnceItsLinksHavePersisted() {
+        acknowledgingWorkers = Set.of(5);
+        for (long nowMillis = 0; nowMillis <= LinkGraph.PERSISTENCE_MILLIS; nowMillis += 1_000) {
+            aggregator.recordHeartbeat(5, nowMillis);
+            reportFromPeers(nowMillis, 5);
+
+            assertThat(findUnreachableWorkers(nowMillis).contains(5))
+                    .isEqualTo(nowMillis == LinkGraph.PERSISTENCE_MILLIS);
+        }
     }
 
     @Test
@@ -247,7 +281,10 @@ final class HealthAggregatorTest {
     private void reportLinks(long nowMillis, int reporter, Integer... peers) {
         Map<Integer, String> addresses = Maps.toMap(List.of(peers), peer -> "address-" + peer);
         aggregator.addReport(
-                "sender", new HealthReport(reporter, addresses, Set.of(), false, false, false), workers, nowMillis);
+                "sender",
+                new HealthReport(reporter, addresses, Set.of(), false, false, false, acknowledgingWorkers),
+                workers,
+                nowMillis);
     }
 
     private Set<Integer> findUnreachableWorkers(long nowMillis) {

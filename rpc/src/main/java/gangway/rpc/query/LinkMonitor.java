@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import gangway.columnar.ClusterVersion;
 import gangway.control.health.LinkTracker;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ManagerMessage.HealthReport;
@@ -149,8 +151,12 @@ public final class LinkMonitor {
         return tracker.findSlowLinks();
     }
 
-    /** Sends {@code report} at once if it differs from the previous one, and repeats it while it has evidence. */
-    public synchronized void sendReport(HealthReport report) {
+    /** Sends the report at once if it differs from the previous one, and repeats it while it has evidence. */
+    public synchronized void sendReport(HealthReport nodeReport) {
+        HealthReport report = ClusterVersion.isActive(2)
+                ? nodeReport.withAcknowledgingWorkers(
+                        Set.copyOf(Sets.filter(nodeReport.unreachableWorkers().keySet(), tracker::isAcknowledging)))
+                : nodeReport;
         HealthReport evidence = report.hasEvidence() ? report : null;
         long nowMillis = NodeTimer.readClockMillis();
         if (!Objects.equals(evidence, sentEvidence)
