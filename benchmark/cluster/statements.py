@@ -17,8 +17,8 @@ SMALL_WRITER_COUNT = 8
 SMALL_WRITE_ROW_COUNT = 200
 LARGE_WRITES = (
     "CREATE TABLE copied_events AS SELECT * FROM scan_events",
-    "UPDATE copied_events SET delay_minutes = delay_minutes + 1 WHERE scan_id % 4 = 0",
-    "ALTER TABLE copied_events SET DISTRIBUTED BY (consignment_id)",
+    "UPDATE updated_events SET delay_minutes = delay_minutes + 1 WHERE scan_id % 4 = 0",
+    "ALTER TABLE moved_events SET DISTRIBUTED BY (consignment_id)",
 )
 LIVE_WORKER_QUERY = "SELECT count(*) FROM gangway.nodes WHERE role = 'worker' AND state = 'live'"
 LAGGING_REPLICA_QUERY = "SELECT count(*) FROM gangway.shards WHERE state <> 'in_sync'"
@@ -70,22 +70,28 @@ def insert_until(stop: threading.Event) -> list[float]:
     return seconds
 
 
-def run_writes(_: argparse.Namespace) -> None:
-    run_sql("DROP TABLE IF EXISTS copied_events, small_writes", WRITER_TEAM)
+def prepare_writes(_: argparse.Namespace) -> None:
+    run_sql("DROP TABLE IF EXISTS copied_events, updated_events, moved_events, small_writes", WRITER_TEAM)
     run_sql("CREATE TABLE small_writes (id bigint, note text) DISTRIBUTED BY (id)", WRITER_TEAM)
+    for table in ("updated_events", "moved_events"):
+        run_sql(f"CREATE TABLE {table} AS SELECT * FROM scan_events", WRITER_TEAM)
+
+
+def run_writes(_: argparse.Namespace) -> None:
     stop = threading.Event()
-    with ThreadPoolExecutor(SMALL_WRITER_COUNT) as executor:
+    with ThreadPoolExecutor(SMALL_WRITER_COUNT + len(LARGE_WRITES)) as executor:
         writers = [executor.submit(insert_until, stop) for _ in range(SMALL_WRITER_COUNT)]
         try:
-            for sql in LARGE_WRITES:
-                print(f"{time_sql(sql):.1f} s: {sql}", flush=True)
+            for sql, elapsed_seconds in zip(LARGE_WRITES, executor.map(time_sql, LARGE_WRITES), strict=True):
+                print(f"{elapsed_seconds:.1f} s: {sql}", flush=True)
         finally:
             stop.set()
     seconds = sorted(elapsed for writer in writers for elapsed in writer.result())
     print(f"{len(seconds)} small inserts: median {seconds[len(seconds) // 2]:.2f} s, slowest {seconds[-1]:.2f} s")
+    event_count = run_sql("SELECT count(*) FROM scan_events")
     for table, expected_count in (
         ("small_writes", str(len(seconds) * SMALL_WRITE_ROW_COUNT)),
-        ("copied_events", run_sql("SELECT count(*) FROM scan_events")),
+        *((f"{prefix}_events", event_count) for prefix in ("copied", "updated", "moved")),
     ):
         row_count = run_sql(f"SELECT count(*) FROM {table}")
         if row_count != expected_count:
@@ -105,8 +111,10 @@ def main() -> None:
         command = commands.add_parser(name, help=description)
         command.set_defaults(run=run)
         command.add_argument("--workload", type=Path, required=True, help="the output directory of full_close.py")
-    write = commands.add_parser("write", help="times three large writes beside small inserts, and checks the row counts")
-    write.set_defaults(run=run_writes)
+    commands.add_parser("prepare", help="creates the tables that write changes").set_defaults(run=prepare_writes)
+    commands.add_parser("write", help="runs three large writes and many small ones at once").set_defaults(
+        run=run_writes
+    )
     arguments = parser.parse_args()
     arguments.run(arguments)
 
