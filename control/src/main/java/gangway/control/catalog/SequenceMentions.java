@@ -23,12 +23,10 @@ public final class SequenceMentions {
     public static Stream<String> listTexts(Relation relation) {
         Stream<String> texts = relation.columns().stream().map(ColumnDefinition::defaultSql);
         if (relation instanceof ViewDefinition view) {
+            FunctionHeader header = view.function();
+            List<FunctionHeader.Parameter> parameters = header == null ? List.of() : header.parameters();
             texts = Streams.concat(
-                    texts,
-                    Stream.of(view.querySql()),
-                    Stream.ofNullable(view.function())
-                            .flatMap(header -> header.parameters().stream())
-                            .map(FunctionHeader.Parameter::defaultSql));
+                    texts, Stream.of(view.querySql()), parameters.stream().map(FunctionHeader.Parameter::defaultSql));
         }
         return texts.filter(Objects::nonNull);
     }
