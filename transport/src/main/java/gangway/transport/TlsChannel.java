@@ -65,12 +65,11 @@ final class TlsChannel implements ByteChannel {
         runWithPermit(engine::beginHandshake);
         TlsChannel channel = new TlsChannel(socket, engine);
         ByteBuffer unusedPlaintext = ByteBuffer.allocate(engine.getSession().getApplicationBufferSize());
-        ByteBuffer outboundRecords = ByteBuffer.allocate(channel.recordBytes);
         ByteBuffer receivedRecords = ByteBuffer.allocate(channel.recordBytes);
         while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
             switch (engine.getHandshakeStatus()) {
                 case NEED_TASK -> runWithPermit(engine.getDelegatedTask()::run);
-                case NEED_WRAP -> socket.write(channel.encryptRecords(ByteBuffer.allocate(0), outboundRecords));
+                case NEED_WRAP -> channel.writeNewRecords(NO_RECORDS);
                 default -> {
                     boolean hasRecord = channel.decryptRecord(receivedRecords.flip(), unusedPlaintext);
                     receivedRecords.compact();
@@ -159,14 +158,15 @@ final class TlsChannel implements ByteChannel {
         return buffer == null ? ByteBuffer.allocate(BULK_BUFFER_BYTES) : buffer.clear();
     }
 
-    /** Returns {@code records}, ready to be written. */
+    /** Returns {@code records}, ready to be written. The consecutive records of a handshake thus share a packet. */
     private ByteBuffer encryptRecords(ByteBuffer plaintext, ByteBuffer records) throws IOException {
         records.clear();
         pendingPlaintextBytes = 0;
+        SSLEngineResult result;
         do {
-            pendingPlaintextBytes +=
-                    verifyResult(engine.wrap(plaintext, records)).bytesConsumed();
-        } while (plaintext.hasRemaining() && records.remaining() >= recordBytes);
+            result = verifyResult(engine.wrap(plaintext, records));
+            pendingPlaintextBytes += result.bytesConsumed();
+        } while ((plaintext.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) && records.remaining() >= recordBytes);
         return records.flip();
     }
 
