@@ -13,13 +13,19 @@ A new JVM with a worker's options opened connections to 1,500 transports in anot
 | The JDK's providers | 330 | 18.5 | 7.4 | 5.3 | 4.4 | 7.7 s, a third of it in the compilers |
 | Amazon Corretto Crypto Provider 2.5.0 | 300 | 13.4 | 7.1 | 4.7 | 3.9 | 6.8 s |
 
-So a one-core worker spent about as long on handshakes as on a whole warm close.
+So a one-core worker spent about as long on handshakes as on a whole warm close. On the cluster's slower machines, a first close had 5.8 s of handshakes and 5.4 s of compilation on each worker, against 2.6 s in drivers.
+
+The profile is flat. Of 8.7 s, the compilers have 3.4, the elliptic curves 1.4, the certificate chain 0.3, and the rest is spread over the JDK's TLS classes, sockets and thread switches.
 
 ## Options
 
 | Option | Result |
 |---|---|
 | A native provider for the signatures | 12% less, for a native library on each platform. Not adopted. |
+| Conscrypt 2.9.0, which is BoringSSL | 5.2 s instead of 8.7, under a profiler. It needs a native library and an adapter for the trust manager in every node's authentication, to save time that no query waits for any more. Not adopted. |
+| No C2 at all, for the handshake's classes, or for all of `sun.security` | 9.3, 9.1 and 11.3 s against 9.7, in single runs |
+| One cipher suite, and no session tickets | No difference beyond the noise, and one packet less |
+| **The consecutive records of a handshake share a write** | 15 packets for each connection instead of 19 |
 | TLS resumption | Not built. The JDK encrypts tickets with a random key of each process, so a ticket is useless at another peer and after a restart. |
 | Each worker connects to all peers that it lacks, in cyclic order | Not built. Two that connect at once keep two connections, whose acknowledgements share no packets with data. |
 | **The worker that registered later connects, to the latest peer first** | One connection for each pair: 300 for 24 workers and a coordinator. Workers that start together address different peers at any time. |

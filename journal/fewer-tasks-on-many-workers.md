@@ -31,3 +31,18 @@ Plans for 24 workers and for 400 busy ones do not change.
 ## What remains
 
 With three replicas, a scan needs a third of the workers that hold its table. Each worker therefore runs about 500 tasks in the close at any cluster size, and only their rows shrink.
+
+On 1,000 workers, the kernel, the tunnels and the I/O threads needed about 1.4 s on each for 4,300 messages, and two fifths of the packets were TCP acknowledgements. A pair of workers exchanges too few messages to share a packet.
+Two attempts at cheaper messages ran on 96 workers in one JVM with TLS, alternately, with 600 queries and checked answers. Neither was kept.
+
+| Variant | Workers' CPU seconds | Probes and replies |
+|---|---|---|
+| Unchanged | 14.5, 11.8, 12.5, 15.7 | 5,300 to 6,600 |
+| A short stream's only message wakes its consumer only when 16 pages wait | 12.6, 12.4, 15.0, 12.9 | |
+| The send window probes each third of its size instead of each eighth | 12.5, 12.4, 15.7, 14.8 | 4,400 to 5,700 |
+
+A worker's profile has no large fixed item: creating a task's operators is 4%, its report 3%, its start message 3% and decoding its plan 2%. Keep-alives and credit were 0.3% of the messages.
+
+## A wrong guess
+
+*Writers can be combined like scans.* The first version gave 34 shards 12 writers on idle workers, although their estimate omits the waits for disks and replicas. `WideExchangeTest` noticed.

@@ -166,7 +166,8 @@ final class TlsChannel implements ByteChannel {
         do {
             result = verifyResult(engine.wrap(plaintext, records));
             pendingPlaintextBytes += result.bytesConsumed();
-        } while ((plaintext.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) && records.remaining() >= recordBytes);
+        } while ((plaintext.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP)
+                && records.remaining() >= recordBytes);
         return records.flip();
     }
 
