@@ -33,6 +33,9 @@ public final class HealthAggregator {
     /** A worker's process counts as running for this long after a heartbeat. */
     static final long HEARTBEAT_RETENTION_MILLIS = Timeouts.HEARTBEAT_INTERVAL_MILLIS + 300;
 
+    /** A host counts as heard for this long after a heartbeat. Its links break no sooner, so this delays no verdict on a lost host. */
+    static final long HOST_RETENTION_MILLIS = 800;
+
     private static final int MIN_SLOW_REPORT_COUNT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
@@ -45,6 +48,7 @@ public final class HealthAggregator {
     private final Map<Integer, Evidence> evidenceByReporter = new HashMap<>();
 
     private final Map<Integer, Long> heartbeatMillisByWorker = new HashMap<>();
+    private final Map<String, Long> heartbeatMillisByHost = new HashMap<>();
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
     private final RepeatedOutages outages = new RepeatedOutages();
     private Set<Integer> unreachableWorkers = Set.of();
@@ -67,8 +71,9 @@ public final class HealthAggregator {
         evidenceByReporter.put(reporter, new Evidence(report, brokenSinceMillis, nowMillis));
     }
 
-    public void recordHeartbeat(int workerIndex, long nowMillis) {
-        heartbeatMillisByWorker.put(workerIndex, nowMillis);
+    public void recordHeartbeat(Worker worker, long nowMillis) {
+        heartbeatMillisByWorker.put(worker.index(), nowMillis);
+        heartbeatMillisByHost.put(worker.identity().host(), nowMillis);
     }
 
     public ClusterHealth computeHealth(List<Worker> workers, Set<Integer> degradedWorkers, long nowMillis) {
@@ -134,7 +139,7 @@ public final class HealthAggregator {
                     if (!isAlive.test(workerIndex)) {
                         return;
                     }
-                    if (isBusy(workerIndex, evidence.report(), sinceMillis, nowMillis)) {
+                    if (nowMillis - sinceMillis < getDelayMillis(workers, workerIndex, evidence.report(), nowMillis)) {
                         links.addSuspicion(workerIndex);
                     } else {
                         links.addLink(reporter, workerIndex, nowMillis - sinceMillis);
@@ -144,14 +149,20 @@ public final class HealthAggregator {
     }
 
     /**
-     * Acknowledgements show that the network works, and heartbeats that the process runs, so the worker is only behind with its
-     * reads. That explanation expires, because a proxy acknowledges bytes too.
+     * Returns for how long a broken link does not count, because its worker may be only busy. Heartbeats and acknowledgements
+     * together show that it is behind with its reads, unless a proxy sends the latter. Heartbeats alone fit a starved network as
+     * well as a partial partition.
      */
-    private boolean isBusy(int workerIndex, HealthReport report, long brokenSinceMillis, long nowMillis) {
-        return report.acknowledgingWorkers().contains(workerIndex)
+    private long getDelayMillis(List<Worker> workers, int workerIndex, HealthReport report, long nowMillis) {
+        if (report.acknowledgingWorkers().contains(workerIndex)
                 && heartbeatMillisByWorker.getOrDefault(workerIndex, Long.MIN_VALUE)
-                        > nowMillis - HEARTBEAT_RETENTION_MILLIS
-                && nowMillis - brokenSinceMillis < LinkGraph.PERSISTENCE_MILLIS;
+                        > nowMillis - HEARTBEAT_RETENTION_MILLIS) {
+            return LinkGraph.PERSISTENCE_MILLIS;
+        }
+        String host = workers.get(workerIndex).identity().host();
+        return heartbeatMillisByHost.getOrDefault(host, Long.MIN_VALUE) > nowMillis - HOST_RETENTION_MILLIS
+                ? StallTolerance.getHeardHostDelayMillis(workers.size())
+                : 0;
     }
 
     /**

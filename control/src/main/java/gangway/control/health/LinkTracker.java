@@ -231,7 +231,7 @@ public final class LinkTracker {
 
     /** One link suffices only without TCP acknowledgements, which a kernel sends however busy the process is. */
     private boolean isHostSilent(Map<Integer, Link> links) {
-        long minTicks = Math.max(Math.round(hostTimeoutTicks), StallTolerance.getHostTicks(workerCount));
+        long minTicks = Math.max(Math.round(hostTimeoutTicks), StallTolerance.getSilentHostTicks(workerCount));
         if (links.size() == 1) {
             Map.Entry<Integer, Link> only = Iterables.getOnlyElement(links.entrySet());
             long silentTicks = only.getValue().hostSilentTicks;

@@ -17,6 +17,7 @@ public final class StallTolerance {
 
     private static final int WORKERS_PER_HOST_TICK = 64;
     private static final long MAX_HOST_TICKS = SilenceDetector.countTicks(Duration.ofSeconds(2));
+    private static final int HOST_TICKS_PER_TOTAL_SILENCE_TICK = 3;
 
     private StallTolerance() {}
 
@@ -25,8 +26,17 @@ public final class StallTolerance {
         return Math.min(workerCount / WORKERS_PER_PROCESS_TICK, MAX_PROCESS_TICKS);
     }
 
-    /** Returns the ticks for which all processes of a host, or its kernel, may be silent. */
-    static long getHostTicks(int workerCount) {
-        return Math.min(workerCount / WORKERS_PER_HOST_TICK, MAX_HOST_TICKS);
+    /** Returns the ticks for which a host may be silent to all nodes. */
+    static long getSilentHostTicks(int workerCount) {
+        return Math.max(1, getHostTicks(workerCount) / HOST_TICKS_PER_TOTAL_SILENCE_TICK);
+    }
+
+    /** Returns for how much longer a host may be silent to other nodes while its heartbeats arrive. */
+    static long getHeardHostDelayMillis(int workerCount) {
+        return SilenceDetector.TICK_INTERVAL.toMillis() * (getHostTicks(workerCount) - getSilentHostTicks(workerCount));
+    }
+
+    private static long getHostTicks(int workerCount) {
+        return Math.clamp(workerCount / WORKERS_PER_HOST_TICK, 1, MAX_HOST_TICKS);
     }
 }

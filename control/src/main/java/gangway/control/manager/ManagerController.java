@@ -178,7 +178,7 @@ public final class ManagerController {
                 workerMonitor.onHeartbeat(heartbeat, timeMillis);
                 Worker worker = context.state.findWorker(heartbeat.identity().name());
                 if (worker != null && worker.isBoot(heartbeat.identity().bootId())) {
-                    healthAggregator.recordHeartbeat(worker.index(), nowMillis);
+                    healthAggregator.recordHeartbeat(worker, nowMillis);
                 }
             }
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);

@@ -110,7 +110,7 @@ final class HealthAggregatorTest {
     @Test
     void blamesAWorkerThatAcknowledgesOnlyWithoutItsHeartbeats() {
         acknowledgingWorkers = Set.of(5);
-        List.of(0, 5).forEach(index -> aggregator.recordHeartbeat(index, 0));
+        List.of(0, 5).forEach(index -> aggregator.recordHeartbeat(workers.get(index), 0));
         reportFromPeers(0, 0, 5);
 
         assertThat(findUnreachableWorkers(HealthAggregator.HEARTBEAT_RETENTION_MILLIS - 1))
@@ -122,7 +122,7 @@ final class HealthAggregatorTest {
     @Test
     void avoidsAPausedHostOnceItsFirstHeartbeatIsOverdue() {
         acknowledgingWorkers = Set.of(4, 5, 6, 7);
-        List.of(5, 6, 7).forEach(index -> aggregator.recordHeartbeat(index, 0));
+        List.of(5, 6, 7).forEach(index -> aggregator.recordHeartbeat(workers.get(index), 0));
         reportFromPeers(0, 4, 5, 6, 7);
 
         assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(4, 5, 6, 7);
@@ -132,11 +132,24 @@ final class HealthAggregatorTest {
     void blamesAWorkerBehindAProxyOnceItsLinksHavePersisted() {
         acknowledgingWorkers = Set.of(5);
         for (long nowMillis = 0; nowMillis <= LinkGraph.PERSISTENCE_MILLIS; nowMillis += 1_000) {
-            aggregator.recordHeartbeat(5, nowMillis);
+            aggregator.recordHeartbeat(workers.get(5), nowMillis);
             reportFromPeers(nowMillis, 5);
 
             assertThat(findUnreachableWorkers(nowMillis).contains(5))
                     .isEqualTo(nowMillis == LinkGraph.PERSISTENCE_MILLIS);
+        }
+    }
+
+    @Test
+    void delaysTheVerdictOnAHostOfALargeClusterWhileAnyOfItsHeartbeatsArrive() {
+        workers = createWorkers(1000, 8);
+        for (long nowMillis = 0; nowMillis <= 1_400; nowMillis += 200) {
+            aggregator.recordHeartbeat(workers.get(7), nowMillis);
+            for (int reporter = 100; reporter < 300; reporter++) {
+                reportLinks(nowMillis, reporter, 0, 8);
+            }
+
+            assertThat(findUnreachableWorkers(nowMillis)).isEqualTo(nowMillis < 1_400 ? Set.of(8) : Set.of(0, 8));
         }
     }
 

@@ -193,7 +193,7 @@ final class LinkTrackerTest implements LinkTracker.Network {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 3", "400, 8", "1000, 12"})
+    @CsvSource({"20, 3", "400, 4", "1000, 5"})
     void toleratesALongerStallOfAHostInALargerCluster(int workerCount, long expectedTickCount) {
         startOtherTraffic(workerCount);
         tracker.watchLink(WORKER + 1);
@@ -202,7 +202,7 @@ final class LinkTrackerTest implements LinkTracker.Network {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 4", "400, 8", "1000, 12"})
+    @CsvSource({"20, 4", "400, 4", "1000, 5"})
     void treatsOneLinkWithoutAcknowledgementsAsASilentHost(int workerCount, long expectedTickCount) {
         startOtherTraffic(workerCount);
         isKernelSilent = true;
@@ -216,12 +216,12 @@ final class LinkTrackerTest implements LinkTracker.Network {
         List.of(6, 7, 8).forEach(tracker::watchLink);
         tracker.advanceTick();
         tracker.forgetLink(8);
-        advanceTicks(9);
+        advanceTicks(3);
         sendingWorkers.add(8);
         tracker.advanceTick();
         sendingWorkers.remove(8);
 
-        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(10);
+        assertThat(countTicksUntilBroken(Duration.ZERO)).isEqualTo(3);
     }
 
     @Test
