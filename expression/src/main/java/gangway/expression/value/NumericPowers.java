@@ -19,6 +19,8 @@ public final class NumericPowers {
     private static final double MAX_EXPONENT = 6000;
     private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
 
+    private static final PowerEstimate INVERSE_LN_10 = PowerEstimate.of(BigDecimal.TEN).computeLogarithm().computeReciprocal();
+
     private NumericPowers() {}
 
     public static BigDecimal computeSquareRoot(BigDecimal value) {
@@ -29,12 +31,12 @@ public final class NumericPowers {
     }
 
     public static BigDecimal computeExponential(BigDecimal value) {
-        if (value.doubleValue() >= MAX_EXPONENT) {
+        double exponent = value.doubleValue();
+        if (exponent >= MAX_EXPONENT) {
             throw ValueErrors.createNumericOverflow();
         }
         return computeRounded(
-                value.doubleValue() / LN_10,
-                PowerEstimate.of(value).computeExponential(),
+                exponent / LN_10, PowerEstimate.of(value).computeExponential(),
                 context -> DecimalSeries.computeExponential(value, context),
                 value);
     }
@@ -58,7 +60,7 @@ public final class NumericPowers {
                 estimateLogarithmMagnitude(value) - estimateLogarithmMagnitude(base),
                 PowerEstimate.of(value)
                         .computeLogarithm()
-                        .multiply(PowerEstimate.of(base).computeLogarithm().computeReciprocal()),
+                        .multiply(base.equals(BigDecimal.TEN) ? INVERSE_LN_10 : PowerEstimate.of(base).computeLogarithm().computeReciprocal()),
                 context -> refineLogarithm(value, context).divide(refineLogarithm(base, context), context),
                 base,
                 value);

@@ -1,5 +1,8 @@
 package gangway.expression.value;
 
+import gangway.columnar.Decimal;
+import java.math.RoundingMode;
+import com.google.common.math.DoubleMath;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import com.google.common.math.LongMath;
 import java.math.BigDecimal;
@@ -31,6 +34,7 @@ record PowerEstimate(DD value, double maxError) {
     private static final DD[] FRACTIONAL_POWERS = new DD[STEP_COUNT];
     private static final DD[] INVERSE_FACTORIALS = new DD[9];
     private static final DD[] POWERS_OF_TEN = new DD[MAX_SCALE + 1];
+    private static final DD[] INVERSE_POWERS_OF_TEN = new DD[MAX_SCALE + 1];
     private static final PowerEstimate UNKNOWN = new PowerEstimate(DD.ONE, Double.POSITIVE_INFINITY);
 
     static {
@@ -40,16 +44,22 @@ record PowerEstimate(DD value, double maxError) {
         Arrays.setAll(
                 INVERSE_FACTORIALS, index -> DD.of(LongMath.factorial(index)).reciprocal());
         Arrays.setAll(POWERS_OF_TEN, exponent -> DD.from(BigDecimal.TEN.pow(exponent)));
+        Arrays.setAll(INVERSE_POWERS_OF_TEN, exponent -> DD.from(BigDecimal.ONE.movePointLeft(exponent)));
     }
 
     static PowerEstimate of(BigDecimal number) {
         if (number.precision() > MAX_SCALE || number.scale() > MAX_SCALE) {
             return UNKNOWN;
         }
-        DD value = number.precision() > Numerics.MAX_LONG_EXPONENT || number.scale() < 0
-                ? DD.from(number)
-                : DD.of(number.scaleByPowerOfTen(number.scale()).longValue()).divide(POWERS_OF_TEN[number.scale()]);
+        Decimal decimal = new Decimal();
+        DD value = decimal.setValue(number) ? convertUnscaled(decimal).multiply(INVERSE_POWERS_OF_TEN[number.scale()]) : DD.from(number);
         return new PowerEstimate(value, Math.abs(value.hi()) * RELATIVE_ERROR);
+    }
+
+    /** Takes the low word as signed, so that the two terms of a small negative value do not cancel. */
+    private static DD convertUnscaled(Decimal decimal) {
+        DD low = DD.of(decimal.getLow());
+        return decimal.fitsInLong() ? low : DD.of(decimal.getHigh() - (decimal.getLow() >> 63)).scalb(Long.SIZE).add(low);
     }
 
     PowerEstimate multiply(PowerEstimate factor) {
@@ -108,6 +118,9 @@ record PowerEstimate(DD value, double maxError) {
         }
         return Math.abs(rounded.hi()) < 0x1p62
                 ? BigDecimal.valueOf(rounded.longValue(), scale)
-                : new BigDecimal(rounded.bigDecimalValue().toBigInteger(), scale);
+                : new BigDecimal(
+                        DoubleMath.roundToBigInteger(rounded.hi(), RoundingMode.UNNECESSARY)
+                                .add(DoubleMath.roundToBigInteger(rounded.lo(), RoundingMode.UNNECESSARY)),
+                        scale);
     }
 }

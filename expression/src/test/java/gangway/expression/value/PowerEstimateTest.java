@@ -1,5 +1,6 @@
 package gangway.expression.value;
 
+import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
@@ -25,6 +26,23 @@ class PowerEstimateTest {
                     PowerEstimate.of(logarithm.setScale(36, RoundingMode.HALF_UP))
                             .computeExponential(),
                     value);
+        }
+    }
+
+    @Test
+    void convertsAndRoundsValuesOfAnyWidthAndSign() {
+        Random random = new Random(1);
+        for (int index = 0; index < 5000; index++) {
+            BigInteger magnitude = random.nextInt(4) == 0
+                    ? BigInteger.ONE.shiftLeft(random.nextInt(2, 130)).add(BigInteger.valueOf(random.nextInt(-1, 2)))
+                    : new BigInteger(random.nextInt(130), random).add(BigInteger.ONE);
+            BigDecimal value = new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), random.nextInt(-3, 41));
+            PowerEstimate estimate = PowerEstimate.of(value);
+
+            assertAccurate(estimate, value);
+            if (value.scale() >= 0 && value.precision() <= 25) {
+                assertThat(estimate.roundIfCertain(value.scale())).isEqualTo(value);
+            }
         }
     }
 
