@@ -285,6 +285,17 @@ class ShuffleReductionTest {
     }
 
     @Test
+    void keepsThePartialStepForKeysThatAJoinRepeats() {
+        DistributedPlan plan = FakeCatalog.createFreight(16).planQuery(planner, """
+                SELECT name, country, stddev(lane_id) FROM customers JOIN shipments USING (customer_id) WHERE ship_day < 60 GROUP BY 1, 2""");
+
+        assertThat(plan.stages())
+                .flatMap(stage -> PlanNodes.findNodes(stage.root(), PlanNode.Aggregate.class))
+                .anyMatch(aggregate -> aggregate.step() == PlanNode.Aggregate.Step.PARTIAL
+                        && aggregate.groupColumns().size() == 2);
+    }
+
+    @Test
     void shufflesOnceForGroupsAndAWindowOverOneOfTheirKeys() {
         DistributedPlan plan = FakeCatalog.createFreight(16).planQuery(planner, """
                 SELECT lag(count(*)) OVER (PARTITION BY customer_id ORDER BY ship_day) FROM shipments GROUP BY customer_id, ship_day""");

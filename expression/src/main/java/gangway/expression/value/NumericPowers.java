@@ -19,7 +19,8 @@ public final class NumericPowers {
     private static final double MAX_EXPONENT = 6000;
     private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
 
-    private static final PowerEstimate INVERSE_LN_10 = PowerEstimate.of(BigDecimal.TEN).computeLogarithm().computeReciprocal();
+    private static final PowerEstimate INVERSE_LN_10 =
+            PowerEstimate.of(BigDecimal.TEN).computeLogarithm().computeReciprocal();
 
     private NumericPowers() {}
 
@@ -36,7 +37,8 @@ public final class NumericPowers {
             throw ValueErrors.createNumericOverflow();
         }
         return computeRounded(
-                exponent / LN_10, PowerEstimate.of(value).computeExponential(),
+                exponent / LN_10,
+                PowerEstimate.of(value).computeExponential(),
                 context -> DecimalSeries.computeExponential(value, context),
                 value);
     }
@@ -60,7 +62,12 @@ public final class NumericPowers {
                 estimateLogarithmMagnitude(value) - estimateLogarithmMagnitude(base),
                 PowerEstimate.of(value)
                         .computeLogarithm()
-                        .multiply(base.equals(BigDecimal.TEN) ? INVERSE_LN_10 : PowerEstimate.of(base).computeLogarithm().computeReciprocal()),
+                        .multiply(
+                                base.equals(BigDecimal.TEN)
+                                        ? INVERSE_LN_10
+                                        : PowerEstimate.of(base)
+                                                .computeLogarithm()
+                                                .computeReciprocal()),
                 context -> refineLogarithm(value, context).divide(refineLogarithm(base, context), context),
                 base,
                 value);

@@ -1,12 +1,12 @@
 package gangway.expression.value;
 
-import gangway.columnar.Decimal;
-import java.math.RoundingMode;
-import com.google.common.math.DoubleMath;
 import ch.obermuhlner.math.big.BigDecimalMath;
+import com.google.common.math.DoubleMath;
 import com.google.common.math.LongMath;
+import gangway.columnar.Decimal;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +52,20 @@ record PowerEstimate(DD value, double maxError) {
             return UNKNOWN;
         }
         Decimal decimal = new Decimal();
-        DD value = decimal.setValue(number) ? convertUnscaled(decimal).multiply(INVERSE_POWERS_OF_TEN[number.scale()]) : DD.from(number);
+        DD value = decimal.setValue(number)
+                ? convertUnscaled(decimal).multiply(INVERSE_POWERS_OF_TEN[number.scale()])
+                : DD.from(number);
         return new PowerEstimate(value, Math.abs(value.hi()) * RELATIVE_ERROR);
     }
 
     /** Takes the low word as signed, so that the two terms of a small negative value do not cancel. */
     private static DD convertUnscaled(Decimal decimal) {
         DD low = DD.of(decimal.getLow());
-        return decimal.fitsInLong() ? low : DD.of(decimal.getHigh() - (decimal.getLow() >> 63)).scalb(Long.SIZE).add(low);
+        return decimal.fitsInLong()
+                ? low
+                : DD.of(decimal.getHigh() - (decimal.getLow() >> 63))
+                        .scalb(Long.SIZE)
+                        .add(low);
     }
 
     PowerEstimate multiply(PowerEstimate factor) {

@@ -1,10 +1,10 @@
 package gangway.expression.value;
 
-import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Random;
@@ -36,7 +36,8 @@ class PowerEstimateTest {
             BigInteger magnitude = random.nextInt(4) == 0
                     ? BigInteger.ONE.shiftLeft(random.nextInt(2, 130)).add(BigInteger.valueOf(random.nextInt(-1, 2)))
                     : new BigInteger(random.nextInt(130), random).add(BigInteger.ONE);
-            BigDecimal value = new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), random.nextInt(-3, 41));
+            BigDecimal value =
+                    new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), random.nextInt(-3, 41));
             PowerEstimate estimate = PowerEstimate.of(value);
 
             assertAccurate(estimate, value);

@@ -18,6 +18,8 @@ final class AggregatePlanner {
     /** A partial step that is known to keep more than this fraction of its rows is not worth its work. */
     private static final double MAX_PARTIAL_FRACTION = 0.7;
 
+    private static final double MAX_ROWS_PER_SELECTIVE_VALUE = 5;
+
     /** One key stands for all in an exchange if it has at least this fraction of their distinct values. */
     private static final double MIN_REPRESENTATIVE_FRACTION = 0.05;
 
@@ -149,6 +151,7 @@ final class AggregatePlanner {
                     input.locality().estimatePartialGroups(aggregation.keys(), minGroupCount, input.rowCount())
                             * (1 + aggregation.getCollectedArguments().size());
             if (values.hasStatistics()
+                    && (aggregation.keys().size() == 1 || isRarelyRepeated(values, input))
                     && stateCount > MAX_PARTIAL_FRACTION * input.rowCount()
                     && !Costs.isHotKey(
                             values.estimateLargestShare(true), input.locality().taskCount())) {
@@ -156,6 +159,18 @@ final class AggregatePlanner {
             }
         }
         return null;
+    }
+
+    /**
+     * Returns whether each of {@code values} has few rows, and no join with a larger table repeats it. Such repeats are often in
+     * one task, where a partial step would remove them, and with several keys each costs much to send.
+     */
+    private static boolean isRarelyRepeated(ColumnEstimate values, Subplan input) {
+        return input.rowCount()
+                        <= Math.min(values.sourceRowCount(), MAX_ROWS_PER_SELECTIVE_VALUE * values.distinctCount())
+                && input.columns().stream()
+                        .map(input.context()::estimateValues)
+                        .noneMatch(other -> other.hasStatistics() && other.sourceRowCount() > values.sourceRowCount());
     }
 
     /** Returns whether the values of some ordered set are known to repeat too rarely for a partial step to count them. */
