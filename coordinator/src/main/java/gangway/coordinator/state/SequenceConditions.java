@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions by which a new reference to a sequence conflicts with the drop or move of that sequence, whichever commits first. */
@@ -80,7 +79,7 @@ final class SequenceConditions {
     /** Returns the qualified references in the texts of {@code changed} that {@code old} lacks. */
     private static Set<SequenceReference> listReferences(Relation changed, @Nullable Relation old) {
         Set<String> oldTexts =
-                Stream.ofNullable(old).flatMap(SequenceMentions::listTexts).collect(ImmutableSet.toImmutableSet());
+                old == null ? Set.of() : SequenceMentions.listTexts(old).collect(ImmutableSet.toImmutableSet());
         Set<SequenceReference> references = new LinkedHashSet<>();
         SequenceMentions.listTexts(changed)
                 .filter(sql -> !oldTexts.contains(sql))
