@@ -190,6 +190,20 @@ is to deny them only their burst, or to defer their quarter by half a second, wh
 
 In the same clusters, a colleague's two reports took 2.5 / 2.4 / 2.2 and 2.5 / 3.1 / 3.5 times their idle times at the median, and 1.7 / 1.4 / 1.3 and 1.7 / 1.5 / 1.7 when urgent. The slowest single runs took 6 times, with either priority.
 
+## Fourth round: capacity on 400 workers
+
+On 400 and 1,000 one-core workers, up to 2,000 tickets queue while a fifth to a third of the cores idle. At the peak of a warm close on 400, every team's head waited for **worker capacity**, not for its team's limit.
+The median worker had 110 reserved threads and the fullest 278, of 320 with the floor. On the three fullest, half were those of queries 30 to 59 workers wide, which read the tables of 40 shards. A grant keeps its threads until
+its slowest worker has finished, so on 1,000 workers the mean one had 13 drivers for about 130 grants. After the peak, the largest teams reach their limit of 48 on one worker, with a median of 12 to 22.
+
+| Threads, in closes 2 to 5 of one start each | Time (s) | p99 (s) |
+|---|---|---|
+| **320** | 6.2 / 6.0 / 6.8 / 5.5 | 4.1 / 4.0 / 4.4 / 3.4 |
+| 1,024 | 6.7 / 6.7 / 6.5 / 6.1 | 5.0 / 4.7 / 4.8 / 4.1 |
+
+The answers that were compared were right, and the third close of each row had about 55 repeated attempts. More threads took the median from 1.1 to 0.7 s, and raised the p99 as they do on one machine, so the default stays. Over half of the 120 slowest queries are
+giants, which wait for cores more than for admission. Choosing replicas by their reserved threads was not built, because it too would only admit more at once.
+
 ## A full-width query under a longer flood
 
 These are the longest waits in seconds in the simulator's traces, with a flood of 600, 1,200 and 2,400 s. A starved query's would double each time.
