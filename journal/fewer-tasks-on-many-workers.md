@@ -41,7 +41,7 @@ Two attempts at cheaper messages ran on 96 workers in one JVM with TLS, alternat
 | A short stream's only message wakes its consumer only when 16 pages wait | 12.6, 12.4, 15.0, 12.9 | |
 | The send window probes each third of its size instead of each eighth | 12.5, 12.4, 15.7, 14.8 | 4,400 to 5,700 |
 
-A worker's profile has no large fixed item: creating a task's operators is 4%, its report 3%, its start message 3% and decoding its plan 2%. Keep-alives and credit were 0.3% of the messages.
+A worker's profile has no large fixed item: creating a task's operators is 4%, its report 3%, its start message 3% and decoding its plan 2%. Keep-alives and credit were 0.2% of the messages.
 
 ## A wrong guess
 
