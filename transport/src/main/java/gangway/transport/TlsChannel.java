@@ -104,7 +104,7 @@ final class TlsChannel implements ByteChannel {
     @Override
     public int read(ByteBuffer target) throws IOException {
         int startPosition = target.position();
-        ByteBuffer records = borrowBuffer().limit(MAX_READ_BYTES).put(inboundRecords.array());
+        ByteBuffer records = borrowBuffer().limit(MAX_READ_BYTES).put(inboundRecords);
         try {
             boolean isEndOfStream = socket.read(records) < 0;
             records.flip();
