@@ -36,6 +36,11 @@ The profile is flat. Of 8.7 s, the compilers have 3.4, the elliptic curves 1.4, 
 
 Above 1,024 workers, a worker connects to its row and column of the grid, which carry all exchanges with over 64 tasks on one side. Narrower ones still open their connections when they need them.
 
+## On 1,000 workers
+
+One run each, on different machines and with other changes between them. The first close took 7.7 s instead of 30.2. In it, the workers' threads outside drivers, I/O, compilers and collection, which make the handshakes, used 200 CPU seconds
+instead of 5,804, and the hosts sent 7.0 million packets instead of 30.6.
+
 ## Wrong guesses
 
 - *A handshake's cost grows with the connections.* The first benchmark showed 65 ms at 3,000. It had one peer, which pinged all older connections with the same node at each new one.

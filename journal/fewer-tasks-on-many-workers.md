@@ -30,6 +30,8 @@ Plans for 24 workers and for 400 busy ones do not change.
 
 ## What remains
 
+On 1,000 workers, a warm close then had 503,000 reports instead of 538,000, and the same 2.67 million stream messages, in one run each. That is less than the table suggests. Probably the shorter backlogs gave shuffles more consumers.
+
 With three replicas, a scan needs a third of the workers that hold its table. Each worker therefore runs about 500 tasks in the close at any cluster size, and only their rows shrink.
 
 On 1,000 workers, the kernel, the tunnels and the I/O threads needed about 1.4 s on each for 4,300 messages, and two fifths of the packets were TCP acknowledgements. A pair of workers exchanges too few messages to share a packet.
