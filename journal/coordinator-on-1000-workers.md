@@ -29,5 +29,5 @@ The profile is now flat: planning and its reviews 18%, start messages 12%, and s
 
 ## On 1,000 workers
 
-In one run with other changes too, the coordinators used 83 CPU seconds in a warm close instead of 106. **Their hosts are still saturated**: in the two busiest seconds, the coordinator had 47% of the two cores, the tunnels and the kernel about 30%, and the hypervisor 19%.
+In one run with other changes too, the coordinators used 83 CPU seconds in a warm close instead of 106. **Their hosts are still saturated**: in the two busiest seconds, the coordinator had 45% of the two cores, the tunnels and the kernel about 30%, and the hypervisor 19%.
 The median query still spends 0.36 s outside admission and its run. Each of 500,000 start messages and reports is a packet with its own acknowledgement, so what is left is more cores for coordinators, or fewer workers for each query.
