@@ -7,7 +7,7 @@ import gangway.columnar.Batch;
  * the set. The set keeps growing with each sample, so a long input with a large domain is still reduced in the end.
  */
 final class DuplicateSampler {
-    private static final int SAMPLE_ROW_COUNT = 4 * Batch.MAX_ROW_COUNT;
+    private static final int SAMPLE_ROW_COUNT = 2 * Batch.MAX_ROW_COUNT;
     private static final int SKIPPED_ROW_COUNT = 24 * SAMPLE_ROW_COUNT;
     /** A lookup costs about a quarter of what a later step spends on the row. */
     static final double MAX_NEW_FRACTION = 0.75;
