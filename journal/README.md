@@ -107,6 +107,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Sort short runs by counting, and avoid sorts for windows](short-run-sort.md)
 - [How far grouping, DISTINCT and windows are from the hardware's limit](operator-roofline.md)
 - [Find the close's idle quarter, and remove some slow paths](engine-fourth-pass.md)
+- [Take less CPU time in small tasks, and in plans that the close does not have](engine-fifth-pass.md)
+- [Move and group fewer rows for aggregates](aggregate-plans.md)
+- [Guess spread columns while a load is incomplete](spread-guess-during-load.md)
 - [Reuse the arrays that survive a young collection](array-pool.md)
 - [Keep the cost per row level when operators spill](spill-scaling.md)
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
