@@ -145,23 +145,24 @@ public final class WorkerHealth {
      * Returns the workers that one plan avoids. It omits slow, degraded and new workers while a worker is merely suspected, because a plan
      * chooses among avoided workers by their delays, which do not show a suspicion.
      *
-     * <p>It also omits slow workers while another one is overloaded. The replicas of a hot shard all seem slow, and avoiding some
-     * of them would leave that shard to the others.
+     * <p>It also omits slow workers while another one is overloaded or new. The replicas of a hot shard all seem slow, and avoiding
+     * some of them would leave that shard to the others.
      */
     public Set<Integer> drawAvoidedWorkers(RandomGenerator random, long nowMillis) {
+        // A stopping worker still runs what it gets, and in a rolling restart one is nearly always stopping.
+        Set<Integer> newWorkers = getUnreachableWorkers().containsAll(Sets.union(suspicionExpiriesByWorker.keySet(), getStalledWorkers()))
+                ? slowStart.drawAvoidedWorkers(random, nowMillis) : Set.of();
         Set<Integer> workerIndexes = getSuspectedWorkers();
         if (getUnreachableWorkers().containsAll(workerIndexes)) {
             workerIndexes.addAll(getDegradedWorkers());
             Set<Integer> allSlowWorkers = Sets.union(clusterHealth.slowWorkers(), slowWorkers);
             if (!allSlowWorkers.isEmpty()
+ && newWorkers.isEmpty()
                     && !delays.hasOverloadedWorker(Sets.union(allSlowWorkers, getDegradedWorkers()), nowMillis)) {
                 workerIndexes.addAll(allSlowWorkers);
             }
         }
-        // A stopping worker still runs what it gets, and in a rolling restart one is nearly always stopping.
-        if (getUnreachableWorkers().containsAll(Sets.union(suspicionExpiriesByWorker.keySet(), getStalledWorkers()))) {
-            workerIndexes.addAll(slowStart.drawAvoidedWorkers(random, nowMillis));
-        }
+        workerIndexes.addAll(newWorkers);
         return workerIndexes;
     }
 

@@ -2,10 +2,16 @@ package gangway.control.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.WorkerLoad;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerHealthTest {
@@ -53,6 +59,27 @@ class WorkerHealthTest {
         recordBacklog(SLOW_WORKER + 1, 9_000_000_000L, 0);
 
         assertThat(health.drawAvoidedWorkers(new Random(1), 0)).isEmpty();
+    }
+
+    @Test
+    void prefersSlowWorkersToAWarmingOneWhileAnotherStops() {
+        int warmingWorker = 0;
+        int stoppingWorker = 1;
+        WorkerIdentity identity = new WorkerIdentity("worker", 1, "localhost:1", "localhost", 256, 1);
+        List<Worker> workers = IntStream.range(0, WORKER_COUNT)
+                .mapToObj(index -> new Worker(index, identity, 1, true, Worker.Membership.ACTIVE))
+                .collect(Collectors.toCollection(ArrayList::new));
+        health.updateWorkers(workers, 0);
+        workers.set(warmingWorker, new Worker(warmingWorker, identity, 2, true, Worker.Membership.ACTIVE));
+        health.updateWorkers(workers, 0);
+
+        health.setClusterHealth(
+                new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of(), Set.of(warmingWorker)), 0);
+        assertThat(health.drawAvoidedWorkers(new Random(1), 0)).containsExactly(warmingWorker);
+
+        health.setClusterHealth(
+                new ClusterHealth(Set.of(), Set.of(stoppingWorker), Set.of(), Set.of(), Set.of(), Set.of(warmingWorker)), 0);
+        assertThat(health.drawAvoidedWorkers(new Random(1), 0)).containsExactlyInAnyOrder(warmingWorker, stoppingWorker);
     }
 
     private void recordBacklog(int workerIndex, long backlogNanos, long nowMillis) {
