@@ -130,7 +130,7 @@ public final class WorkerNode implements AutoCloseable {
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(managers::getAddresses, registration);
         LinkMonitor links = new LinkMonitor(endpoint, managers::getAddresses, /* isWorker= */ true);
-        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler);
+        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, this::getStartCount);
         queries = new QueryRegistry(
                 endpoint,
                 managers,
@@ -240,6 +240,10 @@ public final class WorkerNode implements AutoCloseable {
 
     private void requestReconciliation(long tableId) {
         queries.requestReconciliation(tableId);
+    }
+
+    private long getStartCount() {
+        return queries.getStartCount();
     }
 
     private boolean hasQueries() {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,10 @@ final class WorkerWarmUp implements AutoCloseable {
     /** Most of the gain comes in the first two rounds. The others bring the code that runs once per task to C2. */
     private static final int ROUND_COUNT = 10;
 
-    /** The warm-up continues beside real queries that use less than a third of the cores. */
+    /** On many workers, a close leaves each one idle for most of the time, but starts about 40 queries a second on it. */
+    private static final Duration DELAY_PER_REAL_QUERY = Duration.ofMillis(20);
+
+    /** The warm-up continues beside a few real queries that use less than a third of the cores. */
     private static final int DELAY_PER_REAL_CPU_TIME = 3;
 
     private static final int PREFAULT_ROUND = 1;
@@ -53,17 +57,19 @@ final class WorkerWarmUp implements AutoCloseable {
     private final WorkerOptions options;
     private final RpcEndpoint endpoint;
     private final CpuScheduler scheduler;
+    private final LongSupplier realQueryCounter;
     private final Stopwatch uptime = Stopwatch.createStarted();
     private @Nullable Thread thread;
     private boolean isClosed;
 
     /** The warm-up starts with the first coordinator's offer. */
-    WorkerWarmUp(NodeConfig config, WorkerOptions options, RpcEndpoint endpoint, CpuScheduler scheduler)
+    WorkerWarmUp(NodeConfig config, WorkerOptions options, RpcEndpoint endpoint, CpuScheduler scheduler, LongSupplier realQueryCounter)
             throws IOException {
         this.config = config;
         this.options = options;
         this.endpoint = endpoint;
         this.scheduler = scheduler;
+        this.realQueryCounter = realQueryCounter;
         config.deleteWarmUpFiles(); // A killed process leaves them behind.
         endpoint.onMessage(WarmUpScript.Offer.class, (coordinator, _) -> acceptOffer(coordinator));
     }
@@ -88,6 +94,11 @@ final class WorkerWarmUp implements AutoCloseable {
                 : WarmUpScript.IS_ENABLED && hasHeadroom() && uptime.elapsed().compareTo(OFFER_TIMEOUT) < 0;
     }
 
+    private long computeTotalDelayNanos() {
+        return DELAY_PER_REAL_QUERY.toNanos() * realQueryCounter.getAsLong()
+                + DELAY_PER_REAL_CPU_TIME * scheduler.getRealQueryCpuNanos() / options.coreCount();
+    }
+
     private boolean hasHeadroom() {
         return Runtime.getRuntime().maxMemory() - options.memoryBytes() >= MIN_HEADROOM_BYTES;
     }
@@ -102,7 +113,7 @@ final class WorkerWarmUp implements AutoCloseable {
         long startMillis = NodeTimer.readClockMillis();
         try (WarmUpCluster cluster = new WarmUpCluster(config)) {
             IdleThrottle throttle = new IdleThrottle(
-                    () -> DELAY_PER_REAL_CPU_TIME * scheduler.getRealQueryCpuNanos() / options.coreCount());
+                    this::computeTotalDelayNanos, /* countsNiceAsIdle= */ options.coreCount() == 1);
             throttle.awaitIdleCpu();
             cluster.startWorkers(
                     new WorkerOptions(

@@ -50,7 +50,7 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     /** The fake workers ignore these rows, and report files of {@link SampleData}. */
     private static final String FILL_SQL = "INSERT INTO %s SELECT n FROM generate_series(1, 100000) AS n";
 
-    private static final int CLIENT_COUNT = 8;
+    private static final int CLIENT_COUNT = 4;
     private static final int QUERIES_PER_CONNECTION = 2;
     private static final int INSERTED_ROW_COUNT = 200;
 
@@ -76,7 +76,7 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     public void runRounds(NodeConfig config, LongSupplier realQueryCounter) {
         try (Closer resources = Closer.create()) {
             IdleThrottle throttle =
-                    new IdleThrottle(() -> realQueryCounter.getAsLong() * DELAY_PER_REAL_QUERY.toNanos());
+                    new IdleThrottle(() -> realQueryCounter.getAsLong() * DELAY_PER_REAL_QUERY.toNanos(), /* countsNiceAsIdle= */ false);
             throttle.awaitIdleCpu();
             SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {

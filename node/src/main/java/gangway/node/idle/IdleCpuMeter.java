@@ -4,27 +4,27 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/**
- * Measures how idle the CPUs in this process's affinity mask are. The JDK's load figures ignore that mask. Threads with a lowered
- * priority count as idle, since otherwise a warm-up would wait for itself. Not thread-safe.
- */
+/** Measures how idle the CPUs in this process's affinity mask are. The JDK's load figures ignore that mask. Not thread-safe. */
 final class IdleCpuMeter {
     private static final Pattern AFFINITY_LINE = Pattern.compile("Cpus_allowed:\\s*(\\S+)");
     private static final Pattern CPU_LINE = Pattern.compile("cpu(\\d+) (\\d+) (\\d+) (\\d+) (\\d+) (\\d+)");
 
     /** The groups of {@link #CPU_LINE} are the CPU's index, and its user, nice, system, idle and iowait ticks. */
-    private static final Set<Integer> IDLE_GROUPS = Set.of(3, 5, 6);
+    private static final int FIRST_IDLE_GROUP = 5;
+
+    private static final int NICE_GROUP = 3;
 
     private final Path procDirectory;
+    private final boolean countsNiceAsIdle;
     private final BigInteger affinityMask;
     private long lastIdleTicks;
     private long lastTotalTicks;
 
-    IdleCpuMeter(Path procDirectory) throws IOException {
+    IdleCpuMeter(Path procDirectory, boolean countsNiceAsIdle) throws IOException {
+        this.countsNiceAsIdle = countsNiceAsIdle;
         this.procDirectory = procDirectory;
         String mask = AFFINITY_LINE
                 .matcher(Files.readString(procDirectory.resolve("self/status")))
@@ -46,7 +46,7 @@ final class IdleCpuMeter {
                 for (int group = 2; group <= line.groupCount(); group++) {
                     long ticks = Long.parseLong(line.group(group));
                     totalTicks += ticks;
-                    idleTicks += IDLE_GROUPS.contains(group) ? ticks : 0;
+                    idleTicks += group >= FIRST_IDLE_GROUP || (countsNiceAsIdle && group == NICE_GROUP) ? ticks : 0;
                 }
             }
         }

@@ -31,10 +31,12 @@ public final class IdleThrottle {
     /**
      * {@code delayCounter} returns the total nanoseconds by which the node's real work postpones the warm-up. After much real work, more
      * is likely to follow, and the warm-up's compilations would compete with it.
+     *
+     * @param countsNiceAsIdle whether to ignore threads of a lowered priority. A warm-up that fills its node's CPUs would otherwise wait for itself.
      */
-    public IdleThrottle(LongSupplier delayCounter) throws IOException {
+    public IdleThrottle(LongSupplier delayCounter, boolean countsNiceAsIdle) throws IOException {
         this.delayCounter = delayCounter;
-        meter = new IdleCpuMeter(Path.of("/proc"));
+        meter = new IdleCpuMeter(Path.of("/proc"), countsNiceAsIdle);
     }
 
     /** Returns when the next step may start. The timeout counts from this object's creation. */

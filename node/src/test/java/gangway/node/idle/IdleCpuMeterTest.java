@@ -20,7 +20,8 @@ final class IdleCpuMeterTest {
                 cpu1 10 0 0 900 0 0 0 0
                 cpu33 10 0 0 900 0 0 0 0
                 """);
-        IdleCpuMeter meter = new IdleCpuMeter(directory);
+        IdleCpuMeter meter = new IdleCpuMeter(directory, /* countsNiceAsIdle= */ false);
+        IdleCpuMeter niceMeter = new IdleCpuMeter(directory, /* countsNiceAsIdle= */ true);
 
         Files.writeString(directory.resolve("stat"), """
                 cpu  130 20 30 2840 10 0 0 0
@@ -29,7 +30,8 @@ final class IdleCpuMeterTest {
                 cpu33 30 0 30 940 10 0 0 0
                 """);
 
-        assertThat(meter.measureIdleFraction()).isEqualTo(0.35);
+        assertThat(niceMeter.measureIdleFraction()).isEqualTo(0.35);
+        assertThat(meter.measureIdleFraction()).isEqualTo(0.25);
         assertThat(meter.measureIdleFraction()).isZero();
     }
 }

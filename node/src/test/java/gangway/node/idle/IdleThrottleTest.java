@@ -16,7 +16,7 @@ final class IdleThrottleTest {
                 Thread.currentThread().interrupt();
             }
             return Duration.ofMinutes(1).toNanos();
-        });
+        }, /* countsNiceAsIdle= */ false);
 
         assertThatThrownBy(throttle::awaitIdleCpu).isInstanceOf(InterruptedException.class);
     }

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,6 +78,7 @@ public final class QueryRegistry {
 
     private final EarlyMessages earlyMessages = new EarlyMessages();
     private final Set<Long> startedGrantIndexes = new HashSet<>();
+    private final AtomicLong startCount = new AtomicLong();
     private volatile int ownWorkerIndex = -1;
     private volatile long lastActivityMillis = Long.MIN_VALUE;
     private volatile boolean isStopping;
@@ -195,6 +197,10 @@ public final class QueryRegistry {
         return controller.hasOpenWrite(NodeTimer.readClockMillis());
     }
 
+    public long getStartCount() {
+        return startCount.get();
+    }
+
     public synchronized void requestReconciliation(long tableId) {
         controller.requestReconciliation(tableId);
     }
@@ -214,6 +220,7 @@ public final class QueryRegistry {
         WorkerGrant grant = start.grant();
         WorkerQuery query =
                 new WorkerQuery(start, coordinator, endpoint, links, services, threads, () -> onExited(start));
+        startCount.incrementAndGet();
         lastActivityMillis = NodeTimer.readClockMillis();
         runStep(() -> {
             WorkerQuery previous = queriesByGrantIndex.get(grant.grantIndex());
