@@ -63,7 +63,12 @@ final class WorkerWarmUp implements AutoCloseable {
     private boolean isClosed;
 
     /** The warm-up starts with the first coordinator's offer. */
-    WorkerWarmUp(NodeConfig config, WorkerOptions options, RpcEndpoint endpoint, CpuScheduler scheduler, LongSupplier realQueryCounter)
+    WorkerWarmUp(
+            NodeConfig config,
+            WorkerOptions options,
+            RpcEndpoint endpoint,
+            CpuScheduler scheduler,
+            LongSupplier realQueryCounter)
             throws IOException {
         this.config = config;
         this.options = options;
@@ -112,8 +117,8 @@ final class WorkerWarmUp implements AutoCloseable {
     private void runWarmUp(NodeAddress coordinator) {
         long startMillis = NodeTimer.readClockMillis();
         try (WarmUpCluster cluster = new WarmUpCluster(config)) {
-            IdleThrottle throttle = new IdleThrottle(
-                    this::computeTotalDelayNanos, /* countsNiceAsIdle= */ options.coreCount() == 1);
+            IdleThrottle throttle =
+                    new IdleThrottle(this::computeTotalDelayNanos, /* countsNiceAsIdle= */ options.coreCount() == 1);
             throttle.awaitIdleCpu();
             cluster.startWorkers(
                     new WorkerOptions(

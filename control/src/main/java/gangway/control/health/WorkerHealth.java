@@ -150,14 +150,16 @@ public final class WorkerHealth {
      */
     public Set<Integer> drawAvoidedWorkers(RandomGenerator random, long nowMillis) {
         // A stopping worker still runs what it gets, and in a rolling restart one is nearly always stopping.
-        Set<Integer> newWorkers = getUnreachableWorkers().containsAll(Sets.union(suspicionExpiriesByWorker.keySet(), getStalledWorkers()))
-                ? slowStart.drawAvoidedWorkers(random, nowMillis) : Set.of();
+        Set<Integer> newWorkers =
+                getUnreachableWorkers().containsAll(Sets.union(suspicionExpiriesByWorker.keySet(), getStalledWorkers()))
+                        ? slowStart.drawAvoidedWorkers(random, nowMillis)
+                        : Set.of();
         Set<Integer> workerIndexes = getSuspectedWorkers();
         if (getUnreachableWorkers().containsAll(workerIndexes)) {
             workerIndexes.addAll(getDegradedWorkers());
             Set<Integer> allSlowWorkers = Sets.union(clusterHealth.slowWorkers(), slowWorkers);
             if (!allSlowWorkers.isEmpty()
- && newWorkers.isEmpty()
+                    && newWorkers.isEmpty()
                     && !delays.hasOverloadedWorker(Sets.union(allSlowWorkers, getDegradedWorkers()), nowMillis)) {
                 workerIndexes.addAll(allSlowWorkers);
             }

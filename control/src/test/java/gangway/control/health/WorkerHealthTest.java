@@ -74,12 +74,16 @@ class WorkerHealthTest {
         health.updateWorkers(workers, 0);
 
         health.setClusterHealth(
-                new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of(), Set.of(warmingWorker)), 0);
+                new ClusterHealth(Set.of(), Set.of(), Set.of(SLOW_WORKER), Set.of(), Set.of(), Set.of(warmingWorker)),
+                0);
         assertThat(health.drawAvoidedWorkers(new Random(1), 0)).containsExactly(warmingWorker);
 
         health.setClusterHealth(
-                new ClusterHealth(Set.of(), Set.of(stoppingWorker), Set.of(), Set.of(), Set.of(), Set.of(warmingWorker)), 0);
-        assertThat(health.drawAvoidedWorkers(new Random(1), 0)).containsExactlyInAnyOrder(warmingWorker, stoppingWorker);
+                new ClusterHealth(
+                        Set.of(), Set.of(stoppingWorker), Set.of(), Set.of(), Set.of(), Set.of(warmingWorker)),
+                0);
+        assertThat(health.drawAvoidedWorkers(new Random(1), 0))
+                .containsExactlyInAnyOrder(warmingWorker, stoppingWorker);
     }
 
     private void recordBacklog(int workerIndex, long backlogNanos, long nowMillis) {

@@ -75,8 +75,8 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     /** Runs queries in idle time, until the rounds end or the calling thread is interrupted. */
     public void runRounds(NodeConfig config, LongSupplier realQueryCounter) {
         try (Closer resources = Closer.create()) {
-            IdleThrottle throttle =
-                    new IdleThrottle(() -> realQueryCounter.getAsLong() * DELAY_PER_REAL_QUERY.toNanos(), /* countsNiceAsIdle= */ false);
+            IdleThrottle throttle = new IdleThrottle(
+                    () -> realQueryCounter.getAsLong() * DELAY_PER_REAL_QUERY.toNanos(), /* countsNiceAsIdle= */ false);
             throttle.awaitIdleCpu();
             SessionStack coordinator = startTemporaryCoordinator(config, statements.listTables(), resources);
             for (int round = 0; round < ROUND_COUNT; round++) {

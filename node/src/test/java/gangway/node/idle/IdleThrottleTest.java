@@ -11,12 +11,14 @@ final class IdleThrottleTest {
     @Test
     void keepsWaitingAfterBurstOfQueriesHasEnded() throws IOException {
         AtomicInteger pollCount = new AtomicInteger();
-        IdleThrottle throttle = new IdleThrottle(() -> {
-            if (pollCount.incrementAndGet() == 5) {
-                Thread.currentThread().interrupt();
-            }
-            return Duration.ofMinutes(1).toNanos();
-        }, /* countsNiceAsIdle= */ false);
+        IdleThrottle throttle = new IdleThrottle(
+                () -> {
+                    if (pollCount.incrementAndGet() == 5) {
+                        Thread.currentThread().interrupt();
+                    }
+                    return Duration.ofMinutes(1).toNanos();
+                },
+                /* countsNiceAsIdle= */ false);
 
         assertThatThrownBy(throttle::awaitIdleCpu).isInstanceOf(InterruptedException.class);
     }
