@@ -69,7 +69,7 @@ The code of these was a switch in a test build, and was not committed.
 
 | Attempt | Result |
 |---|---|
-| Scratch arrays, hash slots and scan buffers of up to 256 KiB come from [the pool](array-pool.md), and return when their task ends | With 16 workers they are about 40% of the allocated bytes. The twelve largest templates took 1 to 7% **more** time in the drivers. The collector, at 5.6%, could have returned about 2%. That was not measured. |
+| Scratch arrays, hash slots and scan buffers of up to 256 KiB come from [the pool](array-pool.md), and return when their task ends | With 16 workers they are an estimated 40% of the allocated bytes. The twelve largest templates took 1 to 7% **more** time in the drivers. The collector, at 5.6%, could have returned about 2%. That was not measured. |
 | Partitioning from 24,000 groups, instead of 65,536 | 1.02 for eleven large aggregations and windows |
 | Treating 65,536 groups as cached, instead of 262,144 | 1.00 |
 | 64 partitions in memory | 1.07 |
@@ -80,9 +80,9 @@ The code of these was a switch in a test build, and was not committed.
 ## What stands in the way
 
 A quarter less would take dozens of further changes of this size. Below the templates that scan and shuffle, small tasks have a fixed cost: on 1,000 workers a task of `trial_balance` takes 1.7 ms for 16,000 rows, which
-cost about 0.4 ms in a large task. The five largest templates have 45% of the drivers' time there, and three of them did not change measurably with 16 workers.
+cost about 0.4 ms in a large task on this machine. The five largest templates have 44% of the drivers' time there, and three of them did not change measurably with 16 workers.
 
-Of 110 further statements over the same tables, these took over 1.5 times DuckDB's CPU time and did not change: `string_to_array` (4.7), `count(DISTINCT)` in 650,000 groups by name (2.0), `min` and `max` of long strings (1.8),
+Of about 110 further statements over the same tables, these took over 1.5 times DuckDB's CPU time and did not change: `string_to_array` (4.7), `count(DISTINCT)` in 650,000 groups by name (2.0), `min` and `max` of long strings (1.8),
 grouping by long unique strings (1.8), a cross join with a short series (1.8) and percentiles in 24,000 groups (1.7).
 
 ## Wrong guesses

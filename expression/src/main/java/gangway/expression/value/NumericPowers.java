@@ -63,7 +63,7 @@ public final class NumericPowers {
                 PowerEstimate.of(value)
                         .computeLogarithm()
                         .multiply(
-                                base.equals(BigDecimal.TEN)
+                                base.compareTo(BigDecimal.TEN) == 0
                                         ? INVERSE_LN_10
                                         : PowerEstimate.of(base)
                                                 .computeLogarithm()
