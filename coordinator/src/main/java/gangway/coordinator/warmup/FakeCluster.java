@@ -21,7 +21,9 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
+import gangway.rpc.query.KeepAlive;
 import gangway.rpc.query.LinkMonitor;
+import gangway.rpc.query.QueryMessage.CancelQuery;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
@@ -54,6 +56,8 @@ final class FakeCluster implements AutoCloseable {
         endpoint.onMessage(WorkerMessage.class, (_, _) -> {});
         endpoint.onMessage(StreamData.class, (_, _) -> {});
         endpoint.onMessage(ConnectPeers.class, (_, _) -> {});
+        endpoint.onMessage(CancelQuery.class, (_, _) -> {});
+        endpoint.onMessage(KeepAlive.class, (_, _) -> {});
         LinkMonitor.answerProbes(endpoint);
         endpoint.onMessage(WarmUpScript.Offer.class, (_, _) -> {});
         endpoint.onMessage(StartQuery.class, (coordinator, start) -> endpoint.send(coordinator, createReport(start)));
