@@ -36,6 +36,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Bound the work that verdicts discard](retry-collapse.md)
 - [Find a slow machine by a test, not by its queries](slow-machines.md)
 - [Find a host whose link has a low rate](slow-links.md)
+- [Discard no attempt for a worker that is only busy](false-verdicts.md)
 - [Replace BBR between nodes, and probe connections to a restarted worker](congestion-control.md)
 - [Choose replicas shortly before admission](replica-choice.md)
 - [Place replicas in three racks, and pace their repair](racks.md)

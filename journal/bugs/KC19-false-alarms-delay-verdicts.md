@@ -20,9 +20,11 @@ Not a bug. [Failures](../../docs/architecture/failures.md) promises detection af
 4.5 s, which held. It gives no time for a partial partition, and states this delay. It is a matter of speed, and was not
 tuned.
 
+The delay was [later deleted](../false-verdicts.md).
+
 ## Test
 
-`HealthAggregatorTest.delaysVerdictsForSomeTimeAfterAFalseAlarm` covers the delay.
+`HealthAggregatorTest.delaysNoVerdictAfterAFalseAlarm`.
 
 ## Cost
 
