@@ -44,9 +44,12 @@ public record CompactionPlanner(CompactionJob job, HistoryScan.Compaction histor
         for (int shard : findCurrentShards(catalog.getTable(tableId))) {
             Arrays.stream(catalog.getReadableReplicas(tableId, shard))
                     .boxed()
-                    .filter(worker -> !target.avoidedWorkers().contains(worker))
-                    .min(Comparator.comparingInt(worker ->
-                            shardsByWorker.getOrDefault(worker, List.of()).size()))
+                    .filter(worker ->
+                            !Double.isInfinite(target.delayNanosByWorker().applyAsDouble(worker)))
+                    .min(Comparator.<Integer, Boolean>comparing(target.avoidedWorkers()::contains)
+                            .thenComparingInt(worker -> shardsByWorker
+                                    .getOrDefault(worker, List.of())
+                                    .size()))
                     .ifPresent(worker -> shardsByWorker
                             .computeIfAbsent(worker, _ -> new ArrayList<>())
                             .add(shard));
