@@ -47,9 +47,6 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     /** Spreads the largest tables over all workers of the {@link FakeCluster}. */
     private static final int SHARD_FACTOR = 16;
 
-    /** The fake workers ignore these rows, and report files of {@link SampleData}. */
-    private static final String FILL_SQL = "INSERT INTO %s SELECT n FROM generate_series(1, 100000) AS n";
-
     private static final int CLIENT_COUNT = 4;
     private static final int QUERIES_PER_CONNECTION = 2;
     private static final int INSERTED_ROW_COUNT = 200;
@@ -152,9 +149,10 @@ public final class CoordinatorWarmUp implements AutoCloseable {
                     .planTableCreation(multiplyShards(table), User.ADMINISTRATOR_NAME);
             controlPlane.commitTransaction(List.of(creation), List.of()).get();
         }
+        // The fake workers ignore these rows, and report the files of SampleData.
         runClients(
                 coordinator,
-                Lists.transform(tables, table -> FILL_SQL.formatted(table.name().name())));
+                Lists.transform(tables, table -> "INSERT INTO %s SELECT n FROM generate_series(1, 100000) AS n".formatted(table.name().name())));
         return coordinator;
     }
 
