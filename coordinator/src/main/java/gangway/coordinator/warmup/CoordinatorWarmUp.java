@@ -152,7 +152,10 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         // The fake workers ignore these rows, and report the files of SampleData.
         runClients(
                 coordinator,
-                Lists.transform(tables, table -> "INSERT INTO %s SELECT n FROM generate_series(1, 100000) AS n".formatted(table.name().name())));
+                Lists.transform(
+                        tables,
+                        table -> "INSERT INTO %s SELECT n FROM generate_series(1, 100000) AS n"
+                                .formatted(table.name().name())));
         return coordinator;
     }
 
