@@ -96,18 +96,6 @@ class ClientSecurityTest {
                 .isNull();
     }
 
-    /** The server must see the pipelined statements before they are decrypted. */
-    @Test
-    void requestIdCoversASimpleModeBatchUnderTls() throws SQLException {
-        ana.execute("CREATE TABLE ledger.batched (n int)");
-        try (SqlClient client = connect("ana", PASSWORD, "verify-full&preferQueryMode=simple")) {
-            RequestIdTest.sendBatch(client.connection(), "batch", "INSERT INTO ledger.batched VALUES (1)", 30);
-            RequestIdTest.sendBatch(client.connection(), "batch", "INSERT INTO ledger.batched VALUES (1)", 30);
-        }
-
-        ana.assertRows("SELECT count(*) FROM ledger.batched", "30");
-    }
-
     @Test
     void requiresTlsAndThePassword() throws Exception {
         SqlClient.assertSqlState("28000", () -> connect("ana", PASSWORD, "disable"));

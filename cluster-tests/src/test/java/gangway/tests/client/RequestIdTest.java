@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import gangway.control.ticket.RequestRecord.StatementRun;
 import java.io.IOException;
 import java.io.StringReader;
-import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -93,48 +92,38 @@ class RequestIdTest extends ClientTestBase {
         client.assertRows("SELECT count(*) FROM report", expectedCount);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 2", "3, 10", "600, 600"})
-    void simpleModeBatchTakesEffectOnce(int originalCount, int repeatCount) throws SQLException {
-        for (int rowCount : List.of(originalCount, repeatCount)) {
-            try (Connection connection = openSimpleConnection()) {
-                sendBatch(connection, requestId, "INSERT INTO report VALUES (101)", rowCount);
+    @Test
+    @ExpectedToFail(
+            value = "In simple mode, each statement of a batch is a transaction",
+            withExceptions = AssertionError.class)
+    void simpleModeBatchTakesEffectOnce() throws SQLException {
+        try (Connection connection = openSimpleConnection();
+                Statement statement = connection.createStatement()) {
+            for (int runIndex = 0; runIndex < 2; runIndex++) {
+                statement.execute(setId);
+                statement.addBatch("INSERT INTO report VALUES (101)");
+                statement.addBatch("INSERT INTO report VALUES (102)");
+                statement.executeBatch();
             }
         }
 
-        client.assertRows("SELECT count(*) FROM report WHERE n > 100", Integer.toString(repeatCount));
+        client.assertRows("SELECT count(*) FROM report WHERE n > 100", "2");
     }
 
     @Test
-    void simpleModeNeverSkipsAnUnrelatedWrite() throws SQLException {
-        String unrelatedSql = "INSERT INTO report VALUES (102)";
-        try (Connection connection = openSimpleConnection();
-                Statement statement = connection.createStatement()) {
-            for (String sql : List.of(unrelatedSql, "INSERT INTO report VALUES (103)")) {
+    void simpleModeRunsAnUnrelatedBatchAfterARepeat() throws SQLException {
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            try (Connection connection = openSimpleConnection();
+                    Statement statement = connection.createStatement()) {
                 statement.execute(setId);
                 statement.execute("INSERT INTO report VALUES (101)");
-                statement.execute(sql);
+                statement.addBatch("INSERT INTO report VALUES (%s)".formatted(102 + runIndex));
+                statement.addBatch("INSERT INTO report VALUES (104)");
+                statement.executeBatch();
             }
-            statement.execute(setId);
-            statement.execute("INSERT INTO report VALUES (101)");
-            SqlClient.assertSqlState("0A000", () -> statement.execute(unrelatedSql));
-            statement.execute(unrelatedSql);
         }
 
-        client.assertRows("SELECT n FROM report WHERE n > 100 ORDER BY n", "101", "102", "102", "103");
-    }
-
-    static void sendBatch(Connection connection, String id, String sql, int statementCount) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("SET gangway.request_id = '%s'".formatted(id));
-            for (int index = 0; index < statementCount; index++) {
-                statement.addBatch(sql);
-            }
-            statement.executeBatch();
-        } catch (BatchUpdateException exception) {
-            // The server refuses a repeated statement before which the client has paused.
-            assertThat(exception.getSQLState()).isIn("0A000", "23505");
-        }
+        client.assertRows("SELECT n FROM report WHERE n > 100 ORDER BY n", "101", "102", "103", "104", "104");
     }
 
     private Connection openSimpleConnection() throws SQLException {

@@ -85,18 +85,6 @@ final class ClientSocket implements MessageWriter.Output {
         return (X509Certificate) requireNonNull(tlsSocket).getSession().getLocalCertificates()[0];
     }
 
-    /** Returns whether bytes have arrived that {@link #readBytes} has not returned. */
-    synchronized boolean hasUnreadBytes() {
-        try {
-            return !readAheadChunks.isEmpty()
-                    || tcpSocket.getInputStream().available() > 0
-                    || (!isReading && input.available() > 0);
-        } catch (IOException _) {
-            // The next read reports the disconnect.
-            return false;
-        }
-    }
-
     /** Blocks until at least one byte is available, and returns the number of bytes read. */
     int readBytes(byte[] target, int offset, int maxLength) {
         try {

@@ -89,10 +89,6 @@ final class MessageReader {
         return buffer.hasRemaining();
     }
 
-    boolean hasUnreadBytes() {
-        return hasBufferedBytes() || socket.hasUnreadBytes();
-    }
-
     /** Frees a grown buffer, so that idle connections use little memory. */
     void shrinkBuffer() {
         if (buffer.capacity() > IDLE_BUFFER_BYTES && !buffer.hasRemaining()) {

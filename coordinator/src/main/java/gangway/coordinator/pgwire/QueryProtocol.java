@@ -29,7 +29,6 @@ final class QueryProtocol {
     private final ResultSender resultSender;
     private final ExtendedQueryHandler extendedQueries;
     private boolean isSkippingToSync;
-    private boolean isAfterQuery;
 
     QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
         this.reader = reader;
@@ -77,17 +76,11 @@ final class QueryProtocol {
         session.suspendRequest();
         if (isDispatched && (message.getType() == 'Q' || message.getType() == 'F' || message.getType() == 'S')) {
             isSkippingToSync = false;
-            if (session.getSimpleBatch().isOpen()) {
-                // Within a batch, the JDBC driver sends a Sync only to wait for the replies so far.
-                session.getSimpleBatch()
-                        .recordReply((message.getType() == 'S' && isAfterQuery) || reader.hasUnreadBytes());
-            }
             sendReadyForQuery();
         } else if (isSkippingToSync) {
             // The client may be waiting after a Flush, which is now discarded.
             writer.flush();
         }
-        isAfterQuery = message.getType() == 'Q';
     }
 
     private void dispatchMessage(ClientMessage message) {

@@ -33,11 +33,6 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax, Strin
     /** Smaller scripts are not counted, so that a team without memory can still close cursors and statements. */
     private static final int MAX_UNCOUNTED_TOKEN_COUNT = 2000;
 
-    /** Returns {@code syntax}, or else parses the query or write. */
-    Statement resolveSyntax() {
-        return syntax != null ? syntax : shiftErrorPosition(offset, () -> SqlParser.parseStatement(sql));
-    }
-
     /** Returns the heap that the analysis of {@code sql} takes. */
     static long estimateAnalysisBytes(String sql) {
         return HEAP_BYTES_PER_TOKEN

@@ -19,7 +19,6 @@ import gangway.coordinator.state.Settings;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.expression.SessionValues;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,6 @@ public final class Session implements AutoCloseable {
     private final TransactionControl transactionControl;
     private final AutocommitRetry retry;
     private final StatementDispatcher dispatcher;
-    private final SimpleQueryBatch simpleBatch;
 
     /** The syntax trees of the latest Query message, or the parameters of the latest Bind message. */
     private SessionMemory.Allocation messageAllocation;
@@ -54,11 +52,7 @@ public final class Session implements AutoCloseable {
     private long parameterBytes;
     private @Nullable Settings reportedSettings;
 
-    Session(
-            SessionDirectory.Registration registration,
-            SessionDirectory directory,
-            Map<String, String> startupParameters,
-            Runnable onClose) {
+    Session(SessionDirectory.Registration registration, SessionDirectory directory, Runnable onClose) {
         this.onClose = onClose;
         state = registration.session();
         secretKey = registration.secretKey();
@@ -74,7 +68,6 @@ public final class Session implements AutoCloseable {
                 transactionControl,
                 new WriteRecorder(state.getRequestIds(), state.getSequences(), transactionControl),
                 retry);
-        simpleBatch = new SimpleQueryBatch(state, startupParameters);
         state.getTransaction().releaseCachedCatalog();
     }
 
@@ -111,10 +104,6 @@ public final class Session implements AutoCloseable {
         return portals;
     }
 
-    public SimpleQueryBatch getSimpleBatch() {
-        return simpleBatch;
-    }
-
     /** Returns at least one action. Each executes the next statement of {@code script}; the caller closes its result. */
     public List<Supplier<StatementResult>> parseScript(String script) {
         preparedStatements.removeStatement("");
@@ -129,7 +118,6 @@ public final class Session implements AutoCloseable {
         return Lists.transform(statements, statement -> () -> {
             state.getRecorder().startStatement(statement.sentSql(), /* isParsed= */ true);
             state.startStatement(statement.sql());
-            simpleBatch.startStatement(script, statements, statement);
             state.getTransaction().recordExecution(statements.size() > 1);
             PreparedStatement prepared = dispatcher.prepareStatement(statement, List.of());
             if (!prepared.parameterTypes().isEmpty()) {

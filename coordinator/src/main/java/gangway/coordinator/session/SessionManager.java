@@ -72,7 +72,7 @@ public final class SessionManager {
         String temporarySchema = temporarySchemas.allocateName();
         SessionDirectory.Registration registration = directory.registerSession(
                 processId -> new SessionState(services, client, identity, settings, processId, temporarySchema));
-        return new Session(registration, directory, parameters, () -> {
+        return new Session(registration, directory, () -> {
             directory.removeSession(registration.session().getProcessId());
             temporarySchemas.dropSchema(temporarySchema);
         });

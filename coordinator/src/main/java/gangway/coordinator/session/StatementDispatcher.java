@@ -24,9 +24,11 @@ import gangway.sql.syntax.NestedStatement;
 import gangway.sql.syntax.Query;
 import gangway.sql.syntax.SchemaStatement;
 import gangway.sql.syntax.SessionStatement;
+import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,10 @@ final class StatementDispatcher {
                 throw exception;
             }
             // A repeat skips its writes, whose tables the original may have renamed or dropped.
-            Statement syntax = statement.resolveSyntax();
+            Statement syntax = Objects.requireNonNullElseGet(
+                    statement.syntax(),
+                    () -> ParsedStatement.shiftErrorPosition(
+                            statement.offset(), () -> SqlParser.parseStatement(statement.sql())));
             if (!WriteRecorder.isWrite(syntax) || !recorder.isRepeat()) {
                 throw exception;
             }

@@ -94,11 +94,6 @@ public final class RequestIds {
         }
     }
 
-    /** Gives {@code id} to the transaction that the next statement starts. No id may be pending. */
-    public void attachId(String id) {
-        transactionIds.add(id);
-    }
-
     /**
      * Gives the pending id to the current transaction, and returns whether there was one. The statements that drivers send
      * by themselves, which have no ticket and change nothing, leave it pending.
