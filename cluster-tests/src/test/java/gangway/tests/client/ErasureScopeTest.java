@@ -125,6 +125,27 @@ final class ErasureScopeTest {
     }
 
     @Test
+    void keepsTheReplacedDefaultOfAnAddedColumnForAnEarlierSnapshot() throws Exception {
+        admin.execute(
+                "CREATE TABLE fees AS SELECT 1 AS id",
+                "CREATE SNAPSHOT unpriced FOR TABLE fees",
+                "ALTER TABLE fees ADD currency text DEFAULT 'EUR', ADD unit text NOT NULL DEFAULT 'kg'",
+                "ALTER TABLE fees ADD loaded_at timestamptz DEFAULT now()",
+                "ALTER TABLE fees ALTER currency SET DEFAULT 'USD', ALTER unit SET DEFAULT 'lb'");
+        try {
+            admin.execute(
+                    "VACUUM fees",
+                    "VACUUM FULL fees",
+                    "UPDATE fees SET id = 0",
+                    "RESTORE TABLE fees FOR SNAPSHOT unpriced");
+
+            admin.assertRows("SELECT id, currency, unit, num_nulls(loaded_at) FROM fees", "1|EUR|kg|0");
+        } finally {
+            admin.execute("DROP SNAPSHOT unpriced");
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "LK27", withExceptions = SQLException.class)
     void vacuumsATableOfASnapshotAfterALayoutChange() throws SQLException {
         admin.execute(

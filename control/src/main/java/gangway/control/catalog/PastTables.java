@@ -18,6 +18,7 @@ import gangway.plan.catalog.TableDefinition;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -149,6 +150,17 @@ public final class PastTables {
                 pastName,
                 named == null ? Map.of() : names.mapColumns(named, namedHistory, columns),
                 /* hasReaderColumns= */ false);
+    }
+
+    /** Returns whether a snapshot has the table as it was without the column. */
+    public static boolean hasSnapshotWithoutColumn(Catalog catalog, long tableId, int columnId) {
+        return Arrays.stream(catalog.history().getRetainedTimes(tableId, 0).snapshotTimes())
+                .anyMatch(timeMicros -> {
+                    Version version = findEpochVersion(catalog, tableId, timeMicros);
+                    return version != null
+                            && (version.table().definition().getColumnIndex(columnId) < 0
+                                    || !version.epoch().hasColumnAt(columnId, timeMicros));
+                });
     }
 
     /** Returns whether {@code function} existed at the time of {@code past}, or was defined while the table still had those columns. */

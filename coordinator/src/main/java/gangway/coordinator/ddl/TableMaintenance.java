@@ -11,6 +11,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Epoch;
+import gangway.control.catalog.PastTables;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.TableHistory;
 import gangway.coordinator.activity.SnapshotHolders;
@@ -177,7 +178,7 @@ final class TableMaintenance {
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
         Map<Long, Table> markedTables = new TreeMap<>();
         Map<Long, List<Integer>> obsoleteIdsByTableId = new TreeMap<>();
-        tables.forEach(table -> obsoleteIdsByTableId.put(table.id(), listObsoleteMissingValues(table)));
+        tables.forEach(table -> obsoleteIdsByTableId.put(table.id(), listObsoleteMissingValues(plannedAccess.catalog(), table)));
         obsoleteIdsByTableId.values().removeIf(List::isEmpty);
         LongPredicate isFullRewrite = tableId -> isFull || obsoleteIdsByTableId.containsKey(tableId);
         List<Long> copiedIds = rewriteTables(
@@ -210,12 +211,16 @@ final class TableMaintenance {
                 .reportHolders(controlPlane.getCatalog().version());
     }
 
-    /** Returns the ids of the added columns whose definition keeps, for the rows that preceded them, a value that is no longer their default. */
-    private List<Integer> listObsoleteMissingValues(TableDefinition table) {
+    /**
+     * Returns the ids of the added columns whose definition keeps, for the rows that preceded them, a value that is no longer their default.
+     * It omits those that a snapshot precedes, because {@code RESTORE TABLE} gives that value to the snapshot's rows.
+     */
+    private List<Integer> listObsoleteMissingValues(Catalog catalog, TableDefinition table) {
         return table.columns().stream()
                 .filter(column ->
                         ClusterVersion.isActive(2) && column.missingValue() != null && !isMissingValueDefault(column))
                 .map(ColumnDefinition::id)
+                .filter(columnId -> !PastTables.hasSnapshotWithoutColumn(catalog, table.id(), columnId))
                 .toList();
     }
 
