@@ -10,6 +10,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.HistoryExpiry;
+import gangway.control.catalog.SpaceExpiry;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.TeamOptions;
@@ -241,6 +242,28 @@ final class HistoryFilesTest {
         coordinator.performEffects(coordinator.controller.pinSnapshot(1_000_000));
 
         reportShortage(0, HistoryExpiry.Resource.DISK, RESERVE_BYTES - 150, 60);
+
+        assertThat(getHistoryBytes(TABLE_ID)).isEqualTo(600);
+    }
+
+    @Test
+    void expiresAnUrgentExcessOfSegmentsOnceWhileATransactionPinsThem() {
+        startCluster(3);
+        writeHistory(TABLE_ID, 8, 100);
+        coordinator.performEffects(coordinator.controller.pinSnapshot(1_000_000));
+        Worker worker = getCatalog().getWorker(0);
+        // 2 of 16 segments are free, and the reserve is 4.
+        var shortage = new ManagerMessage.SpaceShortage(
+                worker.getName(),
+                worker.identity().bootId(),
+                List.of(HistoryExpiry.Resource.SEGMENTS),
+                /* isUrgent= */ true,
+                new SpaceExpiry.SegmentUsage(14, 16, 1));
+
+        for (int second = 0; second < 20; second++) {
+            fixture.sendToManager(worker.getAddress(), shortage);
+            fixture.advanceTime(1000);
+        }
 
         assertThat(getHistoryBytes(TABLE_ID)).isEqualTo(600);
     }

@@ -114,7 +114,8 @@ public final class SpaceExpiry {
     private void relieveWorker(WorkerFiles worker, List<Candidate> candidates, HistoryExpiry round) {
         Shortage shortage = worker.shortage;
         boolean isDisk = shortage.resource() == HistoryExpiry.Resource.DISK;
-        long freedSize = shortage.isUrgent() && !isDisk
+        // Without a reported usage, an urgent shortage of segments costs one step in each round.
+        long freedSize = shortage.isUrgent() && !isDisk && shortage.segments() == null
                 ? 0
                 : pendingDeletions.stream()
                         .mapToLong(pending -> worker.measureFiles(pending.files()))
