@@ -23,7 +23,7 @@ The independent test of these fixes found three more:
 | NA3 | NL1 remained for a file of one row. | The other files with that header count too. |
 
 NL1 remained if *every* row had a delimiter in an unquoted value and an empty last column, as with a decimal comma. Such a file cannot be told from one whose rows end with a
-delimiter, so it is refused unless one row has no two adjacent unquoted values. `--pad-rows` states the other reading. Guessing from the values was rejected: `Doe,Jane` and `12,50` are also ordinary pairs of columns.
+delimiter, so it is refused unless one row has no two adjacent unquoted fields (see PA8). `--pad-rows` states the other reading. Guessing from the values was rejected: `Doe,Jane` and `12,50` are also ordinary pairs of columns.
 
 ## Test
 

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -332,10 +331,10 @@ final class CsvFile implements SourceFile {
         }
     }
 
-    /** Returns whether two adjacent fields may be the parts of one value. */
+    /** Returns whether two adjacent fields may be the parts of one value. Either part may be empty. */
     private boolean mayHaveSplitValue(CsvRecords records) {
-        IntPredicate isPart = index -> !records.isQuoted(index) && !records.isEmpty(index);
-        return IntStream.range(1, profiles.size()).anyMatch(index -> isPart.test(index - 1) && isPart.test(index));
+        return IntStream.range(1, profiles.size())
+                .anyMatch(index -> !records.isQuoted(index - 1) && !records.isQuoted(index));
     }
 
     private void profileRow(CsvRecords records) throws LoadException {
