@@ -178,7 +178,8 @@ final class TableMaintenance {
         tables.forEach(table -> new HotKeyErasure(session, queries).eraseKeys(table.id()));
         Map<Long, Table> markedTables = new TreeMap<>();
         Map<Long, List<Integer>> obsoleteIdsByTableId = new TreeMap<>();
-        tables.forEach(table -> obsoleteIdsByTableId.put(table.id(), listObsoleteMissingValues(plannedAccess.catalog(), table)));
+        tables.forEach(table ->
+                obsoleteIdsByTableId.put(table.id(), listObsoleteMissingValues(plannedAccess.catalog(), table)));
         obsoleteIdsByTableId.values().removeIf(List::isEmpty);
         LongPredicate isFullRewrite = tableId -> isFull || obsoleteIdsByTableId.containsKey(tableId);
         List<Long> copiedIds = rewriteTables(

@@ -521,7 +521,14 @@ class SourceFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"3,1,250,\n", "1,12,50,\n2,7,25,\n", "1,Baker, Sons,\n2,Doe,Jane,\n", "1,12,50,\n2,,,\n", "1,,5,\n2,7,25,\n"})
+    @ValueSource(
+            strings = {
+                "3,1,250,\n",
+                "1,12,50,\n2,7,25,\n",
+                "1,Baker, Sons,\n2,Doe,Jane,\n",
+                "1,12,50,\n2,,,\n",
+                "1,,5,\n2,7,25,\n"
+            })
     void refusesAnExtraFieldThatMayShiftEveryRow(String rows) {
         assertThatThrownBy(() -> readFile(writeFile("id,amount,discount\n" + rows), null))
                 .hasMessageContainingAll("line 2 has 4 fields", "in quotes", "--pad-rows");
@@ -531,7 +538,8 @@ class SourceFileTest {
     void acceptsFinalDelimitersThatCannotShiftARow() throws IOException {
         assertThat(readFile(writeFile("id,name,n\n1,\"a\",5,\n"), null)).endsWith("1|a|5");
         assertThat(readFile(writeFile("id,name,n,\n1,a,5,\n"), null)).endsWith("1|a|5");
-        assertThat(readFile(writeFile("id,name,n\n1,\"a,b\",5,\n2,b,6,\n"), null)).endsWith("2|b|6");
+        assertThat(readFile(writeFile("id,name,n\n1,\"a,b\",5,\n2,b,6,\n"), null))
+                .endsWith("2|b|6");
     }
 
     @Test
