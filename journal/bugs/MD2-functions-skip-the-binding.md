@@ -25,7 +25,7 @@ Release 0.6.0 did not record what its functions meant. As for old views, a `RETU
 listed columns have moved or would be rounded. The calls of an old `RETURN` body are bound just before one of their names gets another overload.
 
 An old function whose table lost its last column and gained another looks like `TABLE (...)` with a deliberately different name. Column ids tell them apart: only a drop leaves a column
-below its id. Such a function gets 55000 too, also with a set operation, and so does a computed column if the table with the declared names now has more precision. The cost is a false 55000
+below its id. Such a function gets 55000 too, also with a set operation, and so does a computed column if the table with the declared names now has more precision. That first refused functions of unchanged tables ([PA6](PA6-upgrade-refuses-unchanged-functions.md)). The cost is a false 55000
 for an old `TABLE` function that renames some columns of `*`, on a table that has dropped a column. The tests are `StoredSqlIdentityTest.functionOfClusterVersion1*`.
 
 ## Options that failed

@@ -15,8 +15,7 @@ The body is analyzed at each call, and its asterisk has the present columns. The
 ## Fix
 
 A function's binding time now follows its text and columns. If it precedes the past time, or the table then still had the past columns (`PastTables.isWrittenFor`), the
-asterisk has the past columns. Otherwise it has the present ones, as for `SETOF table`. A view or callee in the body has its present order, and a function of 0.6.0 has no time.
-For those, a body of only asterisks is matched to the declared columns by name.
+asterisk has the past columns. Otherwise it has the present ones. The first version of this fix caused [PA1, PA2 and PA5](PA1-function-column-order-in-past-reads.md), which has the final design.
 
 ## Options that failed
 

@@ -32,10 +32,17 @@ final class RecordingResolver implements RelationResolver {
     private final Map<Relation, Optional<ViewDefinition>> materializedQueries = new HashMap<>();
     private final Map<List<String>, List<String>> searchPaths = new HashMap<>();
     private final Map<PastLookup, Optional<BoundPastTable>> pastTables = new LinkedHashMap<>();
+    private final Map<ReaderLookup, Boolean> pastReaders = new HashMap<>();
     private final Set<Optional<ReadPoint>> defaultPoints = new HashSet<>();
 
     record PastLookup(
             QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {}
+
+    record ReaderLookup(ViewDefinition reader, QualifiedName name, PastTable past) {
+        boolean evaluate(RelationResolver resolver) {
+            return resolver.isWrittenFor(reader, name, past);
+        }
+    }
 
     RecordingResolver(RelationResolver delegate) {
         this.delegate = delegate;
@@ -49,7 +56,8 @@ final class RecordingResolver implements RelationResolver {
             Map<Relation, Optional<ViewDefinition>> materializedQueries,
             Map<List<String>, List<String>> searchPaths,
             Set<Optional<ReadPoint>> defaultPoints,
-            Map<PastLookup, Optional<BoundPastTable>> pastTables) {
+            Map<PastLookup, Optional<BoundPastTable>> pastTables,
+            Map<ReaderLookup, Boolean> pastReaders) {
         boolean areRepeatable(RelationResolver resolver) {
             for (Map.Entry<QualifiedName, Optional<Relation>> lookup : relations.entrySet()) {
                 if (!Objects.equals(lookup.getValue().orElse(null), resolver.findRelation(lookup.getKey()))) {
@@ -74,12 +82,14 @@ final class RecordingResolver implements RelationResolver {
         /** It comes last, because a lookup that the statement would no longer make may fail. */
         private boolean arePastTablesRepeatable(RelationResolver resolver) {
             return pastTables.entrySet().stream()
-                    .allMatch(lookup -> Objects.equals(
-                            lookup.getValue().orElse(null),
-                            resolver.findPastTable(
-                                    lookup.getKey().name(),
-                                    lookup.getKey().point(),
-                                    lookup.getKey().reader())));
+                            .allMatch(lookup -> Objects.equals(
+                                    lookup.getValue().orElse(null),
+                                    resolver.findPastTable(
+                                            lookup.getKey().name(),
+                                            lookup.getKey().point(),
+                                            lookup.getKey().reader())))
+                    && pastReaders.entrySet().stream()
+                            .allMatch(lookup -> lookup.getKey().evaluate(resolver) == lookup.getValue());
         }
 
         boolean hasTimeParameter() {
@@ -113,7 +123,8 @@ final class RecordingResolver implements RelationResolver {
                 Map.copyOf(materializedQueries),
                 Map.copyOf(searchPaths),
                 Set.copyOf(defaultPoints),
-                ImmutableMap.copyOf(pastTables));
+                ImmutableMap.copyOf(pastTables),
+                Map.copyOf(pastReaders));
     }
 
     @Override
@@ -160,5 +171,10 @@ final class RecordingResolver implements RelationResolver {
                         new PastLookup(name, point, reader),
                         _ -> Optional.ofNullable(delegate.findPastTable(name, point, reader)))
                 .orElse(null);
+    }
+
+    @Override
+    public boolean isWrittenFor(ViewDefinition reader, QualifiedName name, PastTable past) {
+        return pastReaders.computeIfAbsent(new ReaderLookup(reader, name, past), lookup -> lookup.evaluate(delegate));
     }
 }

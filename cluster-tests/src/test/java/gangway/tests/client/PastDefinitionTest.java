@@ -194,6 +194,109 @@ class PastDefinitionTest extends ClientTestBase {
     }
 
     @Test
+    void snapshotKeepsThePositionsOfAnUnchangedAsterisk() throws SQLException {
+        client.execute(
+                "CREATE TABLE routes AS SELECT 1 AS origin, 2 AS destination",
+                "CREATE TABLE ports (id int)",
+                "CREATE VIEW route_view AS TABLE routes",
+                "CREATE SNAPSHOT with_routes FOR TABLE routes",
+                "CREATE SNAPSHOT without_routes FOR TABLE ports");
+        createFunction("reverse_table", "TABLE (destination int, origin int)", "TABLE routes");
+        createFunction("reverse_view", "TABLE (destination int, origin int)", "TABLE route_view");
+
+        for (String snapshotName : List.of("with_routes", "without_routes")) {
+            client.execute("SET gangway.snapshot = " + snapshotName);
+            client.assertRows("SELECT * FROM reverse_table() t, reverse_view() v", "1|2|1|2");
+        }
+    }
+
+    @Test
+    void laterFunctionReadsARenamedColumnUnderItsPresentName() throws SQLException {
+        client.execute(
+                "CREATE TABLE sales (amount int, reg text)",
+                "INSERT INTO sales VALUES (10, 'north'), (20, 'south')",
+                "CREATE SNAPSHOT sold FOR TABLE sales",
+                "ALTER TABLE sales RENAME reg TO region",
+                "CREATE FUNCTION sum_region(region text) RETURNS bigint LANGUAGE sql AS"
+                        + " 'WITH source AS (TABLE sales) SELECT sum(amount) FROM source WHERE region = $1'",
+                "SET gangway.snapshot = sold");
+
+        client.assertRows("SELECT sum_region('north')", "10");
+    }
+
+    @Test
+    void nestedFunctionsKeepTheirColumnsAfterOneWasReplaced() throws SQLException {
+        String oldResult = "TABLE (id int, net int, tax int)";
+        String newResult = "TABLE (id int, tax int, net int)";
+        client.execute(
+                "CREATE TABLE costs AS SELECT 1 AS id, 100 AS net, 19 AS tax", "CREATE VIEW cost_view AS TABLE costs");
+        createFunction("cost_table", oldResult, "TABLE costs");
+        createFunction("cost_set", "SETOF costs", "TABLE costs");
+        createFunction("cost_list", "SETOF costs", "SELECT id, net, tax FROM costs");
+        createFunction("cost_wrapper", "SETOF costs", "SELECT * FROM cost_table()");
+        createFunction("cost_filter", oldResult, "SELECT * FROM cost_set() WHERE id IN (SELECT id FROM costs)");
+        createFunction("cost_union", oldResult, "TABLE costs UNION SELECT * FROM cost_set()");
+        createFunction("cost_aliases", oldResult, "SELECT a, b, c FROM cost_set() AS s (a, b, c)");
+        createFunction("cost_view_table", oldResult, "TABLE cost_view");
+        createFunction("cost_view_set", "SETOF costs", "TABLE cost_view");
+        createFunction("cost_view_renamed", "TABLE (a int, b int, c int)", "TABLE cost_view");
+        createFunction("cost_view_aliases", "int", "SELECT b FROM cost_view AS v (a, b, c)");
+        createFunction("cost_view_union", "bigint", "SELECT sum(net) FROM (TABLE costs UNION TABLE cost_view) u");
+        client.execute(
+                "CREATE SNAPSHOT costed FOR TABLE costs",
+                "ALTER TABLE costs DROP net CASCADE",
+                "ALTER TABLE costs ADD net bigint",
+                "CREATE VIEW cost_view AS TABLE costs",
+                "CREATE VIEW later_costs AS SELECT * FROM cost_set()");
+        createFunction("later_set", "SETOF costs", "TABLE costs");
+        createFunction("later_union", newResult, "TABLE costs UNION SELECT * FROM cost_set()");
+        client.execute("SET gangway.snapshot = costed");
+
+        for (String source : List.of(
+                "cost_table()",
+                "cost_set()",
+                "cost_list()",
+                "cost_wrapper()",
+                "cost_filter()",
+                "cost_union()",
+                "cost_aliases()",
+                "cost_view_table()",
+                "cost_view_set()",
+                "later_set()",
+                "later_union()",
+                "later_costs")) {
+            client.assertRows("SELECT '%s', net, tax FROM %s".formatted(source, source), source + "|100|19");
+        }
+        client.assertRows("SELECT * FROM cost_set()", "1|100|19");
+        client.assertError("55000", "SELECT * FROM cost_view_renamed()");
+        client.assertError("55000", "SELECT cost_view_union()");
+        client.assertError("55000", "SELECT cost_view_aliases()");
+    }
+
+    @Test
+    void laterCallerOfASetFunctionFailsOnlyIfItNeedsALaterColumn() throws SQLException {
+        client.execute("CREATE TABLE prices AS SELECT 100 AS net, 19 AS tax");
+        createFunction("price_set", "SETOF prices", "TABLE prices");
+        client.execute(
+                "CREATE SNAPSHOT priced FOR TABLE prices",
+                "ALTER TABLE prices DROP net, ADD gross int",
+                "ALTER TABLE prices RENAME tax TO vat",
+                "CREATE VIEW price_view AS SELECT * FROM price_set()");
+        createFunction("price_table", "TABLE (a int, b int)", "SELECT * FROM price_set()");
+        client.assertRows("SELECT vat FROM price_view FOR SNAPSHOT priced", "19");
+        client.execute("SET gangway.snapshot = priced");
+
+        client.assertRows("SELECT *, vat FROM price_set()", "100|19|19");
+        client.assertRows("SELECT a FROM price_table()", "19");
+        client.assertError("42703", "SELECT b FROM price_table()");
+        client.assertError("42703", "SELECT gross FROM price_view");
+    }
+
+    private void createFunction(String name, String result, String sql) throws SQLException {
+        client.execute("CREATE FUNCTION %s() RETURNS %s LANGUAGE sql STABLE AS '%s'".formatted(name, result, sql));
+    }
+
+    @Test
     void refusesToRoundAFloatWhateverItsTextIs() throws SQLException {
         client.execute(
                 "CREATE TABLE rates AS SELECT 1 AS id, 0.1::float8 + 0.2::float8 AS rate",

@@ -238,6 +238,50 @@ final class StoredSqlIdentityTest extends ClientTestBase {
     }
 
     @Test
+    void functionOfClusterVersion1ComputesColumnsOfAnUnchangedTable() throws SQLException {
+        analyst.execute(
+                "CREATE TABLE shared.fees AS SELECT 1 AS id, 19.25 AS tax",
+                "CREATE TABLE shared.stock AS SELECT 3 AS pieces");
+        importOldFunction(
+                "sum_fees",
+                "SELECT id, round(sum(tax)) FROM fees GROUP BY 1",
+                FunctionHeader.Result.TABLE,
+                "id",
+                "tax");
+        importOldFunction(
+                "double_stock", "SELECT *, pieces * 2 FROM stock", FunctionHeader.Result.TABLE, "old_pieces", "pieces");
+
+        analyst.assertRows("SELECT * FROM shared.sum_fees(), shared.double_stock()", "1|19|3|6");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "PA6: the catalog equals that of a SETOF function whose table was recreated",
+            withExceptions = SQLException.class)
+    void functionOfClusterVersion1RoundsAListedColumnOfAnUnchangedTable() throws SQLException {
+        analyst.execute("CREATE TABLE shared.fees AS SELECT 1 AS id, 19.25 AS tax");
+        importOldFunction("round_fees", "SELECT id, tax FROM fees", FunctionHeader.Result.TABLE, "id", "tax");
+
+        analyst.assertRows("SELECT * FROM shared.round_fees()", "1|19");
+    }
+
+    @Test
+    void functionOfClusterVersion1ReadsASnapshotOnlyByItsDeclaredNames() throws SQLException {
+        analyst.execute("CREATE TABLE shared.fees AS SELECT 100 AS net, 19 AS tax");
+        importOldFunction("list_fees", "TABLE fees", FunctionHeader.Result.TABLE, "net", "tax");
+        importOldFunction("rename_fees", "TABLE fees", FunctionHeader.Result.TABLE, "a", "b");
+        analyst.execute(
+                "CREATE SNAPSHOT before_replacement FOR TABLE shared.fees",
+                "ALTER TABLE shared.fees DROP net",
+                "ALTER TABLE shared.fees ADD net int",
+                "SET gangway.snapshot = before_replacement");
+
+        analyst.assertRows("SELECT net, tax FROM shared.list_fees()", "100|19");
+        analyst.assertError("55000", "SELECT * FROM shared.rename_fees()");
+        client.execute("DROP SNAPSHOT before_replacement");
+    }
+
+    @Test
     void definitionsOfClusterVersion1FindASequenceByTheirOwnPath() throws SQLException {
         analyst.execute(
                 "CREATE TABLE shared.bills (id int GENERATED ALWAYS AS IDENTITY (START 100))",

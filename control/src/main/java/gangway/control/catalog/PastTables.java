@@ -48,6 +48,12 @@ public final class PastTables {
         public QualifiedName findName(long timeMicros) {
             return epoch.getEarlierNames().findTableName(table.definition(), timeMicros);
         }
+
+        private List<ColumnDefinition> listColumns(long timeMicros) {
+            return epoch.getEarlierNames().revertColumns(table.definition().columns(), timeMicros).stream()
+                    .filter(column -> epoch.hasColumnAt(column.id(), timeMicros))
+                    .toList();
+        }
     }
 
     /** Returns null if no epoch of the table has that time. Otherwise the rows of that time may still have expired. */
@@ -133,8 +139,7 @@ public final class PastTables {
         List<ColumnDefinition> columns = last.columns();
         Distribution distribution = last.distribution();
         if (timeMicros < version.history().lastAlterMicros()) {
-            columns = epoch.getEarlierNames().revertColumns(columns, timeMicros).stream()
-                    .filter(column -> epoch.hasColumnAt(column.id(), timeMicros))
+            columns = version.listColumns(timeMicros).stream()
                     .map(column -> column.withNullable(true))
                     .toList();
             if (distribution instanceof Distribution.Hashed hashed
@@ -148,8 +153,7 @@ public final class PastTables {
         return new BoundPastTable(
                 PastTable.create(new TableDefinition(last.id(), name, columns, distribution), timeMicros),
                 pastName,
-                named == null ? Map.of() : names.mapColumns(named, namedHistory, columns),
-                /* hasReaderColumns= */ false);
+                named == null ? Map.of() : names.mapColumns(named, namedHistory, columns));
     }
 
     /** Returns whether a snapshot has the table as it was without the column. */
@@ -163,19 +167,23 @@ public final class PastTables {
                 });
     }
 
-    /** Returns whether {@code function} existed at the time of {@code past}, or was defined while the table still had those columns. */
-    public static boolean isWrittenFor(Catalog catalog, View function, PastTable past) {
-        long definitionMicros = function.bindingMicros();
+    /**
+     * Returns whether the view or function {@code reader} existed at the time of {@code past}, or was defined while the table
+     * {@code name} had the same column names in the same order. A function of cluster version 1 has no time, so it must declare them.
+     */
+    public static boolean isWrittenFor(Catalog catalog, View reader, QualifiedName name, PastTable past) {
+        List<String> pastNames = Lists.transform(past.definition().columns(), ColumnDefinition::name);
+        long definitionMicros = reader.bindingMicros();
+        if (definitionMicros == 0 && reader.definition().function() != null) {
+            return pastNames.equals(Lists.transform(reader.definition().columns(), ColumnDefinition::name));
+        }
         if (definitionMicros <= past.timeMicros()) {
-            return definitionMicros != 0;
+            return true;
         }
         Version version = findEpochVersion(catalog, past.tableId(), definitionMicros);
         return version != null
-                && version.table().definition().columns().stream()
-                        .map(ColumnDefinition::id)
-                        .filter(columnId -> version.epoch().hasColumnAt(columnId, definitionMicros))
-                        .toList()
-                        .equals(Lists.transform(past.definition().columns(), ColumnDefinition::id));
+                && version.findName(definitionMicros).equals(name)
+                && pastNames.equals(Lists.transform(version.listColumns(definitionMicros), ColumnDefinition::name));
     }
 
     /** Returns {@code catalog} with a table for each of {@code pastTables}, whose files are those of the committed {@code source}. */

@@ -25,6 +25,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.BoundPastTable;
+import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
@@ -32,7 +33,6 @@ import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
-import gangway.sql.analysis.StoredFunctions;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,14 +93,10 @@ public record PastResolver(
     public @Nullable BoundPastTable findPastTable(
             QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {
         try {
-            View stored = reader == null ? null : view.getCatalog().views().get(reader.id());
-            if (stored == null || !StoredFunctions.hasStringBody(stored.definition())) {
-                return resolvePastTable(name, point, stored);
-            }
-            BoundPastTable past = resolvePastTable(name, point, null);
-            return past != null && PastTables.isWrittenFor(view.getCatalog(), stored, past.table())
-                    ? past.withReaderColumns()
-                    : past;
+            return resolvePastTable(
+                    name,
+                    point,
+                    reader == null ? null : view.getCatalog().views().get(reader.id()));
         } catch (SqlException exception) {
             // The denial ends the analysis, which would have listed the table.
             if (exception.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
@@ -108,6 +104,12 @@ public record PastResolver(
             }
             throw exception;
         }
+    }
+
+    @Override
+    public boolean isWrittenFor(ViewDefinition reader, QualifiedName name, PastTable past) {
+        View stored = view.getCatalog().views().get(reader.id());
+        return stored != null && PastTables.isWrittenFor(view.getCatalog(), stored, name, past);
     }
 
     private @Nullable BoundPastTable resolvePastTable(QualifiedName name, ReadPoint point, @Nullable View reader) {

@@ -9,19 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param pastName the table's name at that time
  * @param columnIndexesByPresentId for the columns of the relation that has the name now, the indexes of the past columns that they
  *     mean. It omits those that mean none.
- * @param hasReaderColumns whether the reader is a function with a string body that was written for the past columns
  */
-public record BoundPastTable(
-        PastTable table,
-        QualifiedName pastName,
-        Map<Integer, Integer> columnIndexesByPresentId,
-        boolean hasReaderColumns) {
+public record BoundPastTable(PastTable table, QualifiedName pastName, Map<Integer, Integer> columnIndexesByPresentId) {
     public TableDefinition definition() {
         return table.definition();
-    }
-
-    public BoundPastTable withReaderColumns() {
-        return new BoundPastTable(table, pastName, columnIndexesByPresentId, /* hasReaderColumns= */ true);
     }
 
     public long tableId() {

@@ -35,10 +35,15 @@ public interface RelationResolver {
     /**
      * Returns the table that {@code name} means at {@code point}, or null if the statement reads {@link #findRelation} instead.
      *
-     * @param reader the view that has {@code name} among its dependencies, the function that has it in its string body, or null if the statement has the name
+     * @param reader the view that has {@code name} among its dependencies, or null if the statement has the name
      */
     default @Nullable BoundPastTable findPastTable(
             QualifiedName name, ReadPoint point, @Nullable ViewDefinition reader) {
         throw SqlException.createUnsupported("a past read in this context");
+    }
+
+    /** Returns whether the view or function {@code reader} was written for the columns of {@code past}, which it calls {@code name}. */
+    default boolean isWrittenFor(ViewDefinition reader, QualifiedName name, PastTable past) {
+        return false;
     }
 }

@@ -20,6 +20,7 @@ import gangway.sql.bound.SizeLimits;
 import gangway.sql.syntax.QueryBody;
 import gangway.sql.syntax.SqlExpression;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -49,12 +50,12 @@ final class AnalysisContext {
     /** The ids of the SQL functions whose queries are being bound. */
     final Deque<Long> functionStack = new ArrayDeque<>();
 
-    /** The innermost function that is being analyzed, if it has a string body and declares its result columns. */
+    /** The innermost function that is being analyzed, if it has a string body. */
     @Nullable
     ViewDefinition stringFunction;
 
-    /** The past tables that functions have read with the columns for which they were written. */
-    int matchedPastTableCount;
+    /** The reads of past tables that can affect the column order of the views and functions that are being bound. */
+    final List<PastRead> pastReads = new ArrayList<>();
 
     /** Lists the overloads of a SQL function. A default or a constraint can call none. */
     Function<QualifiedName, List<ViewDefinition>> functions = _ -> List.of();

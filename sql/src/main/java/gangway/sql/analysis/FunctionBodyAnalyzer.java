@@ -15,8 +15,10 @@ import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.FunctionHeader;
+import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.algebra.QueryNodes;
 import gangway.sql.bound.BoundExpression;
 import gangway.sql.bound.BoundItem;
 import gangway.sql.bound.BoundTrees;
@@ -27,6 +29,7 @@ import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +47,18 @@ public final class FunctionBodyAnalyzer {
     private final @Nullable List<String> pathSetting;
     private final Scope scope;
 
+    /** The columns of the result. Those of {@code SETOF table} can become the past ones, followed by the absent ones. */
+    private List<ColumnDefinition> columns;
+
+    private @Nullable PastRead resultRead;
+    private boolean returnsPastColumns;
+
     FunctionBodyAnalyzer(
             AnalysisContext context, Scope callerScope, ViewDefinition function, List<Expression> arguments) {
         this.context = context;
         this.function = function;
         this.arguments = arguments;
+        columns = function.columns();
         header = requireNonNull(function.function());
         Namespace names =
                 createParameters(function, Lists.transform(arguments, Expression::type), context.functionStack.size());
@@ -128,7 +138,6 @@ public final class FunctionBodyAnalyzer {
 
     /** Returns the rows, with the declared columns. A function that returns one value has one row. */
     AnalyzedQuery analyzeRows() {
-        List<ColumnDefinition> columns = function.columns();
         if (context.references.isRecording() || header.result() == FunctionHeader.Result.VALUE) {
             List<Expression> values = context.references.isRecording()
                     ? Lists.transform(columns, column -> new Constant(null, column.type()))
@@ -158,18 +167,33 @@ public final class FunctionBodyAnalyzer {
                             Field.getValues(source.namespace().fields()).stream(),
                             columns.stream(),
                             (value, column) -> hasPastTypes ? value : convertResult(value, column))
-                    .toList();
-            return nameColumns(QueryTree.Select.of(blockScope.block().level, source.item(), condition, values), values);
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (resultRead != null && returnsPastColumns) {
+                for (ColumnDefinition column : resultRead.listAbsentColumns()) {
+                    values.add(new TableAnalyzer(context, blockScope).readAbsentColumn(resultRead, column));
+                }
+                columns = QueryNodes.concatenate(columns, resultRead.listAbsentColumns());
+            }
+            return nameColumns(
+                    QueryTree.Select.of(blockScope.block().level, source.item(), condition, List.copyOf(values)),
+                    values);
         });
+    }
+
+    /** Returns the past read of the table of {@code SETOF table}, if {@link #analyzeRows} has found one. */
+    @Nullable
+    PastRead getResultRead() {
+        return resultRead;
+    }
+
+    boolean returnsPastColumns() {
+        return returnsPastColumns;
     }
 
     private AnalyzedQuery nameColumns(QueryTree query, List<Expression> values) {
         return AnalyzedQuery.of(
                 query,
-                Streams.zip(
-                                function.columns().stream(),
-                                values.stream(),
-                                (column, value) -> new Field(column.name(), value))
+                Streams.zip(columns.stream(), values.stream(), (column, value) -> new Field(column.name(), value))
                         .toList());
     }
 
@@ -182,10 +206,7 @@ public final class FunctionBodyAnalyzer {
         List<String> outerSetting = context.pathSetting;
         context.pathSetting = pathSetting;
         ViewDefinition outerFunction = context.stringFunction;
-        context.stringFunction =
-                hasReturnBody || StoredFunctions.findResultRelation(function, context.relations) != null
-                        ? null
-                        : function;
+        context.stringFunction = hasReturnBody ? null : function;
         try {
             if (hasReturnBody && context.checkedFunctionIds.add(function.id())) {
                 StoredLiterals.requireFixedValues(function, context);
@@ -210,28 +231,43 @@ public final class FunctionBodyAnalyzer {
                 || !(SqlParser.parseStatement(function.querySql()) instanceof Query syntax)) {
             throw SqlException.createUnsupported("a function whose body is not one query");
         }
-        int matchedPastTableCount = context.matchedPastTableCount;
+        int outerReadCount = context.pastReads.size();
         AnalyzedQuery query = new QueryAnalyzer(context).analyzeTypedQuery(syntax, outerScope);
         query.fields().forEach(field -> CompositeValue.rejectNode(field.value()));
-        if (query.fields().size() != function.columns().size()) {
+        List<PastRead> reads = context.pastReads.subList(outerReadCount, context.pastReads.size());
+        Relation resultRelation = StoredFunctions.findResultRelation(function, context.relations);
+        resultRead = reads.stream()
+                .filter(read -> read.present().equals(resultRelation))
+                .findFirst()
+                .map(read -> read.withReader(function))
+                .orElse(null);
+        if (resultRead != null && PastColumnOrder.hasPastColumns(context, resultRead, syntax, query.fields())) {
+            returnsPastColumns = true;
+            columns = StoredFunctions.deriveColumns(resultRead.past().definition());
+        }
+        if (query.fields().size() != columns.size()) {
             throw new SqlException(
                     SqlState.INVALID_FUNCTION_DEFINITION,
                     "the function's query returns %s columns, but %s are declared"
-                            .formatted(query.fields().size(), function.columns().size()));
+                            .formatted(query.fields().size(), columns.size()));
         }
         if (context.hasDroppedColumn) {
             BoundTrees.visitQuery(query.query(), DroppedColumn::rejectNode, _ -> {});
         }
-        if (StoredFunctions.findResultRelation(function, context.relations) == null) {
-            // A view or a callee has its present column order, and a function of cluster version 1 has no time of
-            // definition.
-            if (context.findReadPoint() != null && context.matchedPastTableCount == matchedPastTableCount) {
-                query = new AnalyzedQuery(
-                        query.query(), StoredFunctions.matchAsteriskByName(function, syntax, query.fields()));
-            }
-            StoredFunctions.requireUnchangedColumns(function, syntax, query.fields(), context.readRelations);
+        List<Field> fields = query.fields();
+        if (header.result() == FunctionHeader.Result.TABLE && !hasReturnBody) {
+            fields = PastColumnOrder.alignResult(context, function.withColumns(columns), syntax, fields, reads);
         }
-        return query;
+        if (resultRelation == null) {
+            StoredFunctions.requireUnchangedColumns(function, syntax, fields, context.readRelations);
+        }
+        // A caller depends only on the columns of the result.
+        if (header.result() == FunctionHeader.Result.TABLE && resultRead == null) {
+            reads.replaceAll(read -> read.withReader(function));
+        } else {
+            reads.clear();
+        }
+        return new AnalyzedQuery(query.query(), fields);
     }
 
     private Expression selectFirstValue(AnalyzedQuery query) {

@@ -95,7 +95,10 @@ final class FunctionCallAnalyzer {
         int number = scope.block().createItemNumber();
         boolean returnsRelation = StoredFunctions.findResultRelation(function, context.relations) != null;
         boolean isScalar = function.columns().size() == 1 && !returnsRelation;
-        AnalyzedQuery rows = new FunctionBodyAnalyzer(context, scope, function, invocation.arguments()).analyzeRows();
+        FunctionBodyAnalyzer body = new FunctionBodyAnalyzer(context, scope, function, invocation.arguments());
+        int firstReadIndex = context.pastReads.size();
+        AnalyzedQuery rows = body.analyzeRows();
+        PastColumnOrder.requireAlignedAliases(context, scope, item.alias(), rows.fields(), firstReadIndex);
         List<Field> fields = requireNonNull(function.function()).result() == FunctionHeader.Result.TABLE
                 ? rows.fields()
                 : List.of(new Field(
@@ -104,11 +107,23 @@ final class FunctionCallAnalyzer {
                                 : item.alias().name(),
                         rows.fields().getFirst().value()));
         ViewDefinition view = scope.view();
+        PastRead resultRead = body.getResultRead();
+        if (resultRead != null) {
+            context.pastReads.add(resultRead.withReader(view != null ? view : context.stringFunction));
+        }
         if (returnsRelation && view != null && view.dependencies().contains(function.name())) {
             Map<Integer, Field> fieldsById = new HashMap<>();
-            Streams.forEachPair(
-                    function.columns().stream().map(ColumnDefinition::id), fields.stream(), fieldsById::put);
+            if (resultRead != null && body.returnsPastColumns()) {
+                fieldsById.putAll(resultRead.mapPresentFields(context, fields));
+            } else {
+                Streams.forEachPair(
+                        function.columns().stream().map(ColumnDefinition::id), fields.stream(), fieldsById::put);
+            }
             fields = new TableAnalyzer(context, scope).restoreColumns(view, function, fieldsById);
+        } else if (resultRead != null) {
+            fields = resultRead
+                    .withReader(context.stringFunction)
+                    .convertFields(context, fields, body.returnsPastColumns());
         }
         Source source = Source.of(
                 scope,
@@ -118,7 +133,9 @@ final class FunctionCallAnalyzer {
                 null,
                 call.name().getName(),
                 item.alias());
-        return isScalar ? new Source(source.item(), source.namespace().markScalar()) : source;
+        return new Source(
+                source.item(),
+                isScalar ? source.namespace().markScalar() : source.namespace().demoteHiddenFields());
     }
 
     List<Expression> analyzeArguments() {

@@ -43,6 +43,13 @@ final class SetOperationAnalyzer {
                     SqlState.SYNTAX_ERROR,
                     "each " + operation.operator() + " query must have the same number of columns");
         }
+        if (context.stringFunction != null && scope.view() == null) {
+            PastColumnOrder.requireAlignedInputs(
+                    context,
+                    operation,
+                    inputs.getFirst().fields(),
+                    inputs.getLast().fields());
+        }
     }
 
     AnalyzedQuery combineInputs(SetOperation operation, List<AnalyzedQuery> inputs) {

@@ -46,10 +46,6 @@ public final class StoredFunctions {
         }
     }
 
-    public static boolean hasStringBody(ViewDefinition definition) {
-        return definition.function() != null && !hasReturnBody(definition);
-    }
-
     /** Returns the schemas of the function's {@code SET search_path}, or null if it keeps the path of its caller. */
     public static @Nullable List<String> findPathSetting(ViewDefinition function) {
         FunctionHeader header = requireNonNull(function.function());
@@ -85,30 +81,14 @@ public final class StoredFunctions {
                 .toList();
     }
 
-    /** Returns {@code fields} in the declared order, if {@code query} selects only asterisks and they have the declared names. */
-    static List<Field> matchAsteriskByName(ViewDefinition function, Query query, List<Field> fields) {
-        List<String> names = Lists.transform(fields, Field::name);
-        List<Integer> indexes = function.columns().stream()
-                .map(column -> names.indexOf(column.name()))
-                .filter(index -> index >= 0)
-                .distinct()
-                .toList();
-        return indexes.size() == fields.size() && hasOnlyStars(query)
-                ? indexes.stream().map(fields::get).toList()
-                : fields;
-    }
-
-    private static boolean hasOnlyStars(QueryBody query) {
-        List<SqlExpression> items = listItems(query);
-        return !items.isEmpty() && items.stream().allMatch(SqlExpression.Star.class::isInstance);
-    }
-
-    /** Returns the select list that names the columns of {@code body}. */
-    private static List<SqlExpression> listItems(QueryBody body) {
+    /** Returns the expressions of all select lists that produce the rows of {@code body}. */
+    static List<SqlExpression> listItems(QueryBody body) {
         return switch (body) {
             case Query query -> listItems(query.body());
             case QueryBody.SetOperation operation ->
-                listItems(operation.inputs().getFirst());
+                operation.inputs().stream()
+                        .flatMap(input -> listItems(input).stream())
+                        .toList();
             case QueryBody.Select select -> Lists.transform(select.items(), QueryBody.SelectItem::expression);
             case QueryBody.ValuesList _ -> List.of();
         };
@@ -129,11 +109,11 @@ public final class StoredFunctions {
         }
         List<SqlExpression> items = listItems(query);
         List<String> names = Lists.transform(function.columns(), ColumnDefinition::name);
+        boolean hasOnlyStars = !items.isEmpty() && items.stream().allMatch(SqlExpression.Star.class::isInstance);
         boolean hasStar = items.stream().anyMatch(SqlExpression.Star.class::isInstance);
-        boolean listsColumns = !items.isEmpty()
-                && items.stream()
-                        .allMatch(
-                                item -> item instanceof SqlExpression.Star || item instanceof SqlExpression.ColumnName);
+        boolean listsColumns = hasOnlyStars
+                || (query.body() instanceof QueryBody.Select
+                        && items.stream().allMatch(SqlExpression.ColumnName.class::isInstance));
         boolean hasDeclaredName = fields.stream().map(Field::name).anyMatch(names::contains);
         for (int index = 0; index < fields.size(); index++) {
             Field field = fields.get(index);
@@ -141,10 +121,9 @@ public final class StoredFunctions {
             boolean hasSameName = field.name().equals(column.name());
             boolean isRounded = losesPrecision(field.value().type(), column.type())
                     && ((listsColumns && hasSameName) || isConverted(column, names, readRelations));
-            boolean isMoved = hasStar
-                    && !hasSameName
-                    && (names.contains(field.name())
-                            || (hasDeclaredName && followsDroppedColumn(field.name(), readRelations)));
+            boolean isMoved = !hasSameName
+                    && ((hasOnlyStars && names.contains(field.name()))
+                            || (hasStar && hasDeclaredName && hasLaterId(field.name(), fields, readRelations)));
             if (isRounded || isMoved) {
                 throw new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -155,21 +134,28 @@ public final class StoredFunctions {
         }
     }
 
-    /** Returns whether a relation with the columns {@code names} now has more precision in {@code column}. */
+    /** Returns whether a relation with the columns {@code names} has converted {@code column} to more precision. */
     private static boolean isConverted(ColumnDefinition column, List<String> names, Collection<Relation> relations) {
         return relations.stream()
                 .filter(relation -> Lists.transform(relation.columns(), ColumnDefinition::name)
                         .equals(names))
+                .filter(relation -> hasLaterId(column.name(), relation))
                 .anyMatch(relation -> losesPrecision(
                         relation.columns().get(names.indexOf(column.name())).type(), column.type()));
     }
 
-    /** Column ids start as indexes, so only a drop leaves a column below its id. */
-    private static boolean followsDroppedColumn(String name, Collection<Relation> relations) {
-        return relations.stream().anyMatch(relation -> {
-            int index = relation.findColumnIndex(name);
-            return index >= 0 && relation.columns().get(index).id() > index;
-        });
+    /** Returns whether {@code fields} are all columns of a relation in which {@code name} has a later id. */
+    private static boolean hasLaterId(String name, List<Field> fields, Collection<Relation> relations) {
+        return relations.stream()
+                .filter(relation -> Lists.transform(relation.columns(), ColumnDefinition::name)
+                        .equals(Lists.transform(fields, Field::name)))
+                .anyMatch(relation -> hasLaterId(name, relation));
+    }
+
+    /** Column ids start as indexes, so only a drop or a conversion gives a column an id above its index. */
+    private static boolean hasLaterId(String name, Relation relation) {
+        int index = relation.findColumnIndex(name);
+        return relation.columns().get(index).id() > index;
     }
 
     private static boolean losesPrecision(DataType source, DataType target) {

@@ -12,7 +12,6 @@ import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.BoundPastTable;
 import gangway.plan.catalog.ColumnDefinition;
-import gangway.plan.catalog.PastTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ReadPoint;
 import gangway.plan.catalog.Relation;
@@ -20,6 +19,7 @@ import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.sql.algebra.QueryNodes;
+import gangway.sql.bound.BoundExpression;
 import gangway.sql.bound.BoundExpression.Column;
 import gangway.sql.bound.BoundItem;
 import gangway.sql.bound.BoundTrees;
@@ -30,11 +30,8 @@ import gangway.sql.syntax.SqlParser;
 import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -91,12 +88,12 @@ final class TableAnalyzer {
     private Source readName(FromItem.TableReference reference) {
         for (QualifiedName name : listCandidateNames(reference.name())) {
             Relation present = context.relations.apply(name);
-            BoundPastTable past = findPastTable(name, context.stringFunction);
+            BoundPastTable past = findPastTable(name, null);
             if (past != null) {
                 if (present instanceof TableDefinition table && table.id() == past.tableId()) {
                     context.readRelations.add(present);
                 }
-                RelationRows rows = readPastTable(past, present);
+                RelationRows rows = readPastTable(name, past, present);
                 Source source = createSource(rows, rows.fields(), name, reference.alias());
                 return new Source(source.item(), source.namespace().demoteHiddenFields());
             }
@@ -107,65 +104,46 @@ final class TableAnalyzer {
         return readRelation(resolveRelation(reference.name()), reference.alias());
     }
 
-    /**
-     * The asterisk of a statement has the past columns. That of a function's body has the present ones, unless the function was written
-     * for the past ones. The other names are hidden fields.
-     */
-    private RelationRows readPastTable(BoundPastTable past, @Nullable Relation present) {
+    /** The asterisk of a statement has the past columns, and that of a function's body those for which it was written. */
+    private RelationRows readPastTable(QualifiedName name, BoundPastTable past, @Nullable Relation present) {
         List<ColumnDefinition> pastColumns = past.definition().columns();
         if (present == null || ViewDefinition.isFunction(present)) {
             return createScan(past.definition(), pastColumns);
         }
-        boolean showsPresent = scope.isStoredText() && !past.hasReaderColumns();
-        if (past.hasReaderColumns()) {
-            context.matchedPastTableCount++;
-        }
+        PastRead read = new PastRead(name, past, present, context.stringFunction);
+        context.pastReads.add(read);
+        boolean showsPresent = scope.isStoredText() && !read.showsPastColumns(context);
+        RelationRows scan = showsPresent ? scanWithAbsentColumns(read) : createScan(past.definition(), pastColumns);
+        return new RelationRows(
+                scan.number(),
+                scan.item(),
+                read.combineFields(
+                        context,
+                        scan.fields().subList(0, pastColumns.size()),
+                        List.copyOf(
+                                read.mapPresentFields(context, scan.fields()).values()),
+                        showsPresent));
+    }
+
+    private RelationRows scanWithAbsentColumns(PastRead read) {
+        TableDefinition definition = read.past().definition();
+        return createScan(definition, QueryNodes.concatenate(definition.columns(), read.listAbsentColumns()));
+    }
+
+    /** Returns a subquery for the absent {@code column} of {@code read}, which the planner rejects if the statement needs it. */
+    Expression readAbsentColumn(PastRead read, ColumnDefinition column) {
+        Scope blockScope = scope.createBlock(Clause.FROM);
         RelationRows scan =
-                showsPresent ? scanWithAbsentColumns(past, present) : createScan(past.definition(), pastColumns);
-        List<Field> pastFields = scan.fields().subList(0, pastColumns.size());
-        List<Field> presentFields =
-                List.copyOf(mapPresentFields(past, present, scan).values());
-        List<Field> fields = new ArrayList<>(showsPresent ? presentFields : pastFields);
-        Set<String> names = new HashSet<>(Lists.transform(fields, Field::name));
-        if (!showsPresent) {
-            present.columns().stream()
-                    .map(ColumnDefinition::name)
-                    .filter(name -> !names.contains(name))
-                    .forEach(context.laterColumnNames::add);
-        }
-        for (Field field : showsPresent ? pastFields : presentFields) {
-            if (names.add(field.name())) {
-                fields.add(new Field(field.name(), field.value(), /* isHidden= */ true));
-            }
-        }
-        return new RelationRows(scan.number(), scan.item(), fields);
-    }
-
-    /** Scans the columns of {@code past}, followed by those of {@code present} that mean none of them. */
-    private RelationRows scanWithAbsentColumns(BoundPastTable past, Relation present) {
-        List<ColumnDefinition> columns = new ArrayList<>(past.definition().columns());
-        present.columns().stream()
-                .filter(column -> past.findColumn(column) == null)
-                .forEach(column -> columns.add(PastTable.createAbsentColumn(column)));
-        return createScan(past.definition(), columns);
-    }
-
-    /** Returns the fields of {@code scan} for the columns of {@code present}, by id and in order. It omits those that the scan lacks. */
-    private Map<Integer, Field> mapPresentFields(BoundPastTable past, Relation present, RelationRows scan) {
-        Map<Integer, Field> fieldsById = new LinkedHashMap<>();
-        int absentIndex = past.definition().columns().size();
-        for (ColumnDefinition column : present.columns()) {
-            Integer pastIndex = past.columnIndexesByPresentId().get(column.id());
-            int index = pastIndex != null ? pastIndex : absentIndex++;
-            if (index < scan.fields().size()) {
-                Expression value = scan.fields().get(index).value();
-                fieldsById.put(column.id(), new Field(column.name(), value));
-                if (value.type().getOid() != column.type().getOid()) {
-                    context.convertedColumnCount++;
-                }
-            }
-        }
-        return fieldsById;
+                new TableAnalyzer(context, blockScope).createScan(read.past().definition(), List.of(column));
+        return new BoundExpression.ScalarSublink(
+                context.createId(),
+                QueryTree.Select.of(
+                        blockScope.block().level,
+                        scan.item(),
+                        Expression.Constant.TRUE,
+                        Field.getValues(scan.fields())),
+                0,
+                column.type());
     }
 
     private @Nullable BoundPastTable findPastTable(QualifiedName name, @Nullable ViewDefinition reader) {
@@ -190,7 +168,9 @@ final class TableAnalyzer {
         if (!scope.isInView()) {
             context.readRelations.add(relation);
         }
+        int firstReadIndex = context.pastReads.size();
         RelationRows rows = expandRelation(relation);
+        PastColumnOrder.requireAlignedAliases(context, scope, alias, rows.fields(), firstReadIndex);
         return createSource(rows, rows.fields(), relation.name(), alias);
     }
 
@@ -213,16 +193,18 @@ final class TableAnalyzer {
             context.readRelations.add(relation);
         }
         BoundPastTable past = findPastTable(relation.name(), view);
-        RelationRows current = past == null ? expandRelation(relation) : scanWithAbsentColumns(past, relation);
+        PastRead read = past == null ? null : new PastRead(relation.name(), past, relation, view);
+        RelationRows current = read == null ? expandRelation(relation) : scanWithAbsentColumns(read);
         List<Expression> values = Field.getValues(current.fields());
         context.references.recordTableRead(new ReferenceRecorder.TableRead(view, reference, relation, values));
 
         Map<Integer, Field> fieldsById = new HashMap<>();
-        if (past == null) {
+        if (read == null) {
             Streams.forEachPair(
                     relation.columns().stream().map(ColumnDefinition::id), current.fields().stream(), fieldsById::put);
         } else {
-            fieldsById.putAll(mapPresentFields(past, relation, current));
+            context.pastReads.add(read);
+            fieldsById.putAll(read.mapPresentFields(context, current.fields()));
         }
 
         return createSource(
