@@ -1,5 +1,7 @@
 package gangway.coordinator.warmup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -29,7 +31,9 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
+import gangway.rpc.query.VerifyFiles;
 import gangway.rpc.query.WarmUpScript;
+import gangway.rpc.query.WorkerStatus;
 import gangway.rpc.stream.StreamId;
 import gangway.rpc.stream.StreamMessage.EndMarker;
 import gangway.rpc.stream.StreamMessage.StreamData;
@@ -59,6 +63,9 @@ final class FakeCluster implements AutoCloseable {
         endpoint.onMessage(CancelQuery.class, (_, _) -> {});
         endpoint.onMessage(KeepAlive.class, (_, _) -> {});
         LinkMonitor.answerProbes(endpoint);
+        endpoint.onRequest(VerifyFiles.class, (_, _) -> completedFuture(new VerifyFiles.LostFiles(List.of())));
+        endpoint.onRequest(
+                WorkerStatus.Request.class, (_, _) -> completedFuture(new WorkerStatus(List.of(), 0, 0, 0, 0, 0)));
         endpoint.onMessage(WarmUpScript.Offer.class, (_, _) -> {});
         endpoint.onMessage(StartQuery.class, (coordinator, start) -> endpoint.send(coordinator, createReport(start)));
         sendMessages(manager.onLeadershipGained(1, NodeTimer.readClockMillis()));

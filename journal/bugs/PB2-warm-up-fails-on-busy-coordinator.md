@@ -1,0 +1,8 @@
+# PB2: a busy coordinator's warm-up logged errors, and often failed
+
+- **Found by** the independent test of restarts.
+- **Symptom.** `CodecException: … has no handler for message type`, failed attempts on `warm-up-N`, and sometimes "The warm-up failed".
+- **Cause.** A slow attempt sends inquiries and cancellations to its workers. `FakeCluster` had no handler for them, so they closed the one connection that all of its fake nodes share.
+- **Fix.** It accepts both (3a5b1ae2). The finder's script then still logged 65 errors, for the verification of a commit's files, so it also answers that request, and the one for a worker's status.
+- **Test.** `FakeClusterTest`, which fails without the fix.
+- **Cost.** None.
