@@ -1,6 +1,7 @@
 package gangway.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.coordinator.warmup.CoordinatorWarmUp;
 import gangway.node.NodeConfig;
@@ -46,6 +47,15 @@ final class WarmUpClusterTest {
                     endpoint, endpoint.getLocalAddress(), new WarmUpScript.WritesRequest())) {
                 writeReports.addAll(cluster.runStatement(write));
             }
+            // The writes of 0.6.0 fill one table fewer.
+            List<QueryReport> olderReports = writeReports.stream()
+                    .filter(report ->
+                            report.grantIndex() < writeReports.getLast().grantIndex())
+                    .toList();
+            assertThatThrownBy(() -> WorkerWarmUp.fetchStatements(
+                            endpoint, endpoint.getLocalAddress(), new WarmUpScript.QueriesRequest(olderReports)))
+                    .hasMessageContaining("another release has planned their writes");
+
             List<WarmUpScript.Statement> queries = WorkerWarmUp.fetchStatements(
                     endpoint, endpoint.getLocalAddress(), new WarmUpScript.QueriesRequest(writeReports));
 

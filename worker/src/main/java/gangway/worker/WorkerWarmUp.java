@@ -1,7 +1,10 @@
 package gangway.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import gangway.columnar.SqlException;
 import gangway.node.NodeConfig;
 import gangway.node.NodeTimer;
 import gangway.node.idle.IdleThrottle;
@@ -45,6 +48,9 @@ final class WorkerWarmUp implements AutoCloseable {
     /** A worker that has had no offer for this long assumes that the coordinators make none. */
     private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(20);
 
+    /** The tables differ between releases, so a warm-up starts again if its coordinator is upgraded or rolled back meanwhile. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
     /** The query memory of each temporary worker. It comes from the collector's headroom, not from the real worker's pool. */
@@ -60,6 +66,7 @@ final class WorkerWarmUp implements AutoCloseable {
     private final LongSupplier realQueryCounter;
     private final Stopwatch uptime = Stopwatch.createStarted();
     private @Nullable Thread thread;
+    private @Nullable NodeAddress latestCoordinator;
     private boolean isClosed;
 
     /** The warm-up starts with the first coordinator's offer. */
@@ -109,12 +116,37 @@ final class WorkerWarmUp implements AutoCloseable {
     }
 
     private synchronized void acceptOffer(NodeAddress coordinator) {
+        latestCoordinator = coordinator;
         if (thread == null && !isClosed && hasHeadroom()) {
-            thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(coordinator));
+            thread = Thread.ofPlatform().name("warm-up").daemon().start(this::runAttempts);
         }
     }
 
-    private void runWarmUp(NodeAddress coordinator) {
+    private synchronized NodeAddress getLatestCoordinator() {
+        return requireNonNull(latestCoordinator);
+    }
+
+    private void runAttempts() {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                runWarmUp(getLatestCoordinator());
+                return;
+            } catch (InterruptedException | TimeoutException _) {
+                LOG.info("The warm-up ended early, because the worker is stopping or was busy");
+                return;
+            } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError exception) {
+                if (attempt == MAX_ATTEMPT_COUNT
+                        || !(exception instanceof ExecutionException || exception instanceof SqlException)) {
+                    LOG.warn("The warm-up failed, so the first queries will be slower", exception);
+                    return;
+                }
+                LOG.info("The warm-up starts again: {}", exception.getMessage());
+            }
+        }
+    }
+
+    private void runWarmUp(NodeAddress coordinator)
+            throws IOException, InterruptedException, TimeoutException, ExecutionException {
         long startMillis = NodeTimer.readClockMillis();
         try (WarmUpCluster cluster = new WarmUpCluster(config)) {
             IdleThrottle throttle =
@@ -153,10 +185,6 @@ final class WorkerWarmUp implements AutoCloseable {
                 CompilerDeferral.awaitIdleCompiler();
             }
             LOG.info("The warm-up finished after {} ms", NodeTimer.readClockMillis() - startMillis);
-        } catch (InterruptedException | TimeoutException _) {
-            LOG.info("The warm-up ended early, because the worker is stopping or was busy");
-        } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError exception) {
-            LOG.warn("The warm-up failed, so the first queries will be slower", exception);
         }
     }
 

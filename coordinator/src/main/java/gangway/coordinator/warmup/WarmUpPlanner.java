@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Table;
@@ -63,6 +65,14 @@ final class WarmUpPlanner {
 
     /** The tables of all workers have the same shards and distributions of values, so one worker's reports describe them all. */
     synchronized WarmUpScript planQueries(List<QueryReport> writeReports) {
+        long writeCount =
+                writeReports.stream().map(QueryReport::grantIndex).distinct().count();
+        if (writeCount != writes.size()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the reports describe %s tables instead of %s, so another release has planned their writes"
+                            .formatted(writeCount, writes.size()));
+        }
         if (queries == null) {
             Catalog filledCatalog = catalog;
             for (int index = 0; index < writes.size(); index++) {
