@@ -17,6 +17,8 @@ public final class NumericPowers {
     private static final int MAX_DIRECT_POWER_DIGITS = 36;
     private static final double LN_10 = Math.log(10);
     private static final double MAX_EXPONENT = 6000;
+    private static final int ESTIMATED_LOGARITHM_DIGITS = 8;
+    private static final double MAX_MAGNITUDE_ERROR = 1e-4;
     private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
 
     private static final PowerEstimate INVERSE_LN_10 =
@@ -98,7 +100,9 @@ public final class NumericPowers {
                     .setScale(chooseScale((int) magnitude, base, exponent), RoundingMode.HALF_UP);
         }
         BigDecimal result = computeRounded(
-                magnitude,
+                isInt32 || Double.isInfinite(exponent.doubleValue())
+                        ? magnitude
+                        : roundPowerMagnitude(magnitude, base.abs(), exponent),
                 PowerEstimate.of(base.abs())
                         .computeLogarithm()
                         .multiply(PowerEstimate.of(exponent))
@@ -137,6 +141,20 @@ public final class NumericPowers {
                     SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
                     "a negative number raised to a non-integer power yields a complex result");
         }
+    }
+
+    /** PostgreSQL's {@code magnitude} comes from logarithms of about 8 digits. Their rounding decides the scale near a power of ten. */
+    private static double roundPowerMagnitude(double magnitude, BigDecimal base, BigDecimal exponent) {
+        if (!(Math.abs(magnitude - Math.rint(magnitude)) < MAX_MAGNITUDE_ERROR)) {
+            return magnitude;
+        }
+        int scale = Math.max(ESTIMATED_LOGARITHM_DIGITS - estimateLogarithmMagnitude(base), 0);
+        return BigDecimal.valueOf(estimateLog10(base) * LN_10)
+                        .setScale(scale, RoundingMode.HALF_UP)
+                        .multiply(exponent)
+                        .setScale(scale, RoundingMode.HALF_UP)
+                        .doubleValue()
+                / LN_10;
     }
 
     private static BigDecimal refineLogarithm(BigDecimal value, MathContext context) {
