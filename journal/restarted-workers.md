@@ -34,3 +34,7 @@ That verdict is not logged. Plans now ignore it while they avoid a new worker, w
 ## Wrong guesses
 
 - **The report arrives soon enough.** It takes up to a second. A script that polled in that time restarted the next worker, and a close that was planned in it took 8.2 s. A new worker now counts as warming up for its first 3 s.
+
+## Test
+
+`JoiningWorkersTest` reads, writes and vacuums a shard whose three replicas are `joining`. It holds them there by offering a warm-up whose statements it never supplies.
