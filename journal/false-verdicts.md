@@ -44,7 +44,7 @@ So is the separate start of a wait for a slow link. The new conditions replace a
 Other changes landed between those runs, and the rules' separate gains were not measured there. Starved hosts still occurred, and plans avoided them for a low rate or for packet loss. That replaces about 55 plans at their grants,
 which `attempt` counts although nothing had started. The coordinators' log line `Attempt failed` counts the real losses.
 
-`bin/test-faults --isolated stalls` ran 64 cold workers on five cores of a busy machine. Each row includes those above it, and is one run.
+`bin/test-faults --isolated stalls` ran 64 cold workers on five cores of a busy machine. The runs with slow links are now `stalls --links`. Each row includes those above it, and is one run.
 
 | Build | Seed | Failed attempts in closes with stopped processes | With slow links |
 |---|---|---|---|

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "stalls",
-        description = "Runs shuffles on cold, busy workers whose processes and links stall. No attempt may fail."
+        description = "Runs shuffles on cold, busy workers that stall as in a garbage collection. No attempt may fail."
                 + " Needs --isolated.")
 final class StallsCommand implements Callable<Integer> {
     private static final int ROW_COUNT = 30_000;
@@ -54,7 +54,13 @@ final class StallsCommand implements Callable<Integer> {
     @Option(names = "--workers-per-host")
     int workersPerHost = 8;
 
-    @Option(names = "--rounds", description = "The number of closes with each kind of stall.")
+    @Option(names = "--closes", description = "The number of closes without --links.")
+    int closeCount = 6;
+
+    @Option(names = "--links", description = "Limit the rate of all links, and stall processes and links in turn.")
+    boolean stallsLinks;
+
+    @Option(names = "--rounds", description = "The number of closes with each kind of stall, with --links.")
     int roundCount = 4;
 
     @Option(names = "--stall-millis")
@@ -68,13 +74,15 @@ final class StallsCommand implements Callable<Integer> {
         try (ProcessCluster cluster = new ProcessCluster(directory, shape)) {
             ShapedHosts hosts = new ShapedHosts(cluster);
             cluster.createHosts();
-            hosts.limitLinks(LINK_MEGABITS, QUEUE_KIB);
+            if (stallsLinks) {
+                hosts.limitLinks(LINK_MEGABITS, QUEUE_KIB);
+            }
             cluster.startProcesses();
             ShuffleClose close = new ShuffleClose(cluster.getEndpoints(), seed, ROW_COUNT, ANALYST_COUNT);
             System.out.printf("Running %s with seed %s.%n", installation, seed);
             Random random = new Random(seed);
-            for (int round = 0; round < roundCount; round++) {
-                for (Stall stall : Stall.values()) {
+            for (int round = 0; round < (stallsLinks ? roundCount : closeCount); round++) {
+                for (Stall stall : stallsLinks ? List.of(Stall.values()) : List.of(Stall.PROCESS)) {
                     hasPassed &= checkClose(close, stall, hosts, random);
                 }
             }
