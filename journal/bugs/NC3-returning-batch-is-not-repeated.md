@@ -7,6 +7,7 @@ The independent test of clients.
 ## Symptom
 
 Two thirds of psycopg's `executemany(…, returning=True)` batches on two hot rows failed. psycopg hides the 40001 behind `cannot exit pipeline mode while busy`. No data is lost.
+A later test saw the same without `RETURNING`, in a pipeline that had fetched the rows of a `SELECT`.
 
 ## Cause
 
