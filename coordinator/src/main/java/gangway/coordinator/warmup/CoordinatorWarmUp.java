@@ -47,6 +47,7 @@ public final class CoordinatorWarmUp implements AutoCloseable {
     /** Spreads the largest tables over all workers of the {@link FakeCluster}. */
     private static final int SHARD_FACTOR = 16;
 
+    private static final int MAX_ATTEMPT_COUNT = 3;
     private static final int CLIENT_COUNT = 4;
     private static final int QUERIES_PER_CONNECTION = 2;
     private static final int INSERTED_ROW_COUNT = 200;
@@ -101,16 +102,28 @@ public final class CoordinatorWarmUp implements AutoCloseable {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Callable<Boolean>> clients =
                     Lists.transform(Lists.partition(queries, QUERIES_PER_CONNECTION), statements -> () -> {
-                        try (InProcessClient client = InProcessClient.connect(coordinator)) {
-                            client.runQuery("SET application_name = 'warm-up'");
-                            for (String sql : statements) {
-                                client.runQuery(sql);
-                            }
-                        }
+                        runClient(coordinator, statements);
                         return true;
                     });
             for (Future<Boolean> result : executor.invokeAll(clients)) {
                 result.get();
+            }
+        }
+    }
+
+    /** Repeats {@code statements} after a failure, because the temporary coordinator's lease can expire on a starved machine. */
+    private static void runClient(SessionStack coordinator, List<String> statements) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try (InProcessClient client = InProcessClient.connect(coordinator)) {
+                client.runQuery("SET application_name = 'warm-up'");
+                for (String sql : statements) {
+                    client.runQuery(sql);
+                }
+                return;
+            } catch (IOException exception) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw exception;
+                }
             }
         }
     }

@@ -26,6 +26,12 @@ final class CoordinatorWarmUpTest {
                     NodeConfig.createLocal("host", directory, List.of(), 0), statements.listTables(), resources);
 
             CoordinatorWarmUp.runClients(coordinator, CoordinatorWarmUp.listStatements(0));
+            // The last client fails once, because its first DROP finds admin.v.
+            String createSql = "CREATE VIEW public.v AS SELECT 1";
+            CoordinatorWarmUp.runClients(coordinator, List.of(createSql));
+            CoordinatorWarmUp.runClients(
+                    coordinator, List.of("CREATE SCHEMA admin", "CREATE VIEW admin.v AS SELECT 1"));
+            CoordinatorWarmUp.runClients(coordinator, List.of("DROP VIEW v", createSql));
             try (InProcessClient client = InProcessClient.connect(coordinator)) {
                 assertThatThrownBy(() -> client.runQuery("TABLE missing")).hasMessageContaining("42P01");
                 // A coordinator that stops during its warm-up terminates this session in the same way.
