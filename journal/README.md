@@ -158,6 +158,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Remove the work that only a wide shuffle has](wide-shuffles.md)
 - [Shorten the first close on one-core workers](cold-starts.md)
 - [Compile in idle time on one-core workers](idle-time-compilation.md)
+- [The first close at full size](first-close-at-full-size.md)
 - [Finish compiling before the first close](first-close-compilation.md)
 - [Keep reads off a restarted worker until it is warm](restarted-workers.md)
 

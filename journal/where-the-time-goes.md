@@ -7,7 +7,7 @@ close on 400 one-core workers against 0.5.0? How far is it from the limit of tho
 
 **A warm close takes three to five times the limit, and the machines mostly wait.** They are idle for over 40% of it, and moving shuffled rows costs more CPU time
 than all drivers. Six templates send 98% of the bytes. Most workers wait for the few workers that have a hot shard or a slow machine.
-That was the first run. [The second](#the-second-run) followed the changes that it led to, and [the third](#the-third-run) has the current ranking.
+That was the first run. [The second](#the-second-run) followed the changes that it led to, and then [the third](#the-third-run). [The first close at full size](first-close-at-full-size.md) has the current table.
 
 ## Method
 

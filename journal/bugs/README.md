@@ -11,7 +11,7 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [MW1, MQ1: plans lost the shard count of a spread table](MW1-plans-lose-the-shard-count.md): fixed; none
 - [MX3: hashed object identifiers collided](MX3-hashed-identifiers-collide.md): fixed; a colliding identifier can change when its partner is dropped
 - [MY1, MY2, MY3, MY5: incomplete responses of an object store](MY1-incomplete-responses-of-a-store.md): fixed; an upload needs 256 KiB a second
-- [ML8, MY7, MF8, ML6, NL1, NA1, NA2, NA3: the loader stored other values than the file had](ML8-loader-changes-values-silently.md): fixed; a file in which only some rows have extra delimiters is refused
+- [ML8, MY7, MF8, ML6, NL1, NA1, NA2, NA3: the loader stored other values than the file had](ML8-loader-changes-values-silently.md): fixed; a file in which only some rows have extra delimiters is refused, and one whose rows all end with a delimiter needs `--pad-rows`
 - [MN1, MN2, MN3 (LK12), MN5: waits for dead workers, and deaths of returned ones](MN1-waits-for-dead-workers.md): fixed; not yet run above 50 workers
 - [MH6: a cut-off coordinator's TRUNCATE committed after its lease](MH6-late-commands.md): fixed; a schema change under way at an expiry gets 40001
 - [MH9: a late GRANT undid a REVOKE](MH6-late-commands.md): fixed; as MH6
@@ -37,23 +37,23 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [MH2, ML3: the repeat of a request id called setval again](MH2-repeat-calls-setval-again.md): fixed; two lookups and one stored id for each setval under an id
 - [MH7, MH4: a failed setval applied later; sequence functions missed a REVOKE](MH7-failed-setval-applies-later.md): fixed (08007 once the commit is sent); one more round trip for a query with a sequence function
 - [MH3: a restart gave a value that an unfinished insert had](MH3-restart-beside-insert.md): fixed, also for ALTER … RESTART; such an insert gets 40001
-- [MU4: a nextval default was not bound](MU4-nextval-default-is-not-bound.md): fixed, also for defaults of 0.6.0; dropping a table with a sequence scans all defaults
+- [MU4: a nextval default was not bound](MU4-nextval-default-is-not-bound.md): fixed, also its race with the drop or move (cluster version 2); such a drop scans all defaults and views, also on the managers
 - [ML4, ML1, MR6, NL2: currval and lastval of another row](ML4-currval-of-another-row.md): fixed; right in batches, COPY and VALUES, 55000 in a repeat, 0A000 in INSERT … SELECT and a multi-row RETURNING
 - [NL4: one commit for each serial value of a multi-row INSERT](NL4-sequence-commit-per-row.md): fixed; none
 - [Seen once: uncommittedValues grew with rollbacks](sequence-state-outlives-rollbacks.md): fixed, without a test; none
 - [Seen once: the timeout of a day for sequence values](sequence-state-outlives-rollbacks.md): not a bug; by reading, the loss of the connection or the end of the query ends the wait
 - [ML2: RETURNING out of order](ML2-returning-out-of-order.md): fixed; such a statement has two tickets
 - [WL4: HTTP ignored a user's defaults](WL4-http-and-user-defaults.md): fixed; incompatible for users with defaults
-- [Seen once: a repeat doubled a JDBC autocommit batch](jdbc-batch-repeat-doubles-rows.md): fixed by a refusal (0A000 from 255 statements on); not with preferQueryMode=simple
+- [Seen once: a repeat doubled a JDBC autocommit batch](jdbc-batch-repeat-doubles-rows.md): fixed by a refusal (0A000 from 255 statements on); open with preferQueryMode=simple, where a fix was built and reverted; the driver sends equal bytes for a batch and for separate writes (shown)
 - [MX4, MX6: request ids stopped a feed, and ended the managers](MX4-request-ids-are-too-large.md): fixed after finalization; 47.6 B of heap per id (246 MB for 5.2 million), 229 B for 4,000 changes with deletions; StateMemory bounds the sum
 - [MF5: load and restore lost the outcome of their commit](MF5-load-loses-its-commit.md): fixed; one request id for each load
 - [MR9: setval(…, max(id)) and four smaller differences](MR9-sequence-differences.md): fixed on a connection; none
 - [NB1: the upgrade moved a default to another schema's sequence](NB1-upgrade-moves-a-default.md): fixed; 55000 where the name stays ambiguous
 - [NB5: a dump with a shared sequence did not load](NB5-dump-with-a-shared-sequence.md): fixed; a read of pg_depend scans all defaults
-- [NB2: a stored reference came to mean another table's sequence](NB2-sequence-references-follow-the-name.md): fixed, also for RESTORE TABLE; case a needs cluster version 2; views and functions now block the drop
+- [NB2: stored SQL of 0.6.0 used its reader's sequence](NB2-sequence-references-follow-the-name.md): fixed for views and parameter defaults, by the search path that they stored
 - [NB3: the retry of a rolled-back transaction skipped its setval](NB3-retry-skips-setval.md): fixed in the same session; otherwise 55000 instead of other ids
 - [NB4: smaller differences](NB4-small-sequence-differences.md): both regressions and four older items fixed; open: a renamed function's qualified parameter (expected failure); the two "seen once" items were not examined
-- [MU2, MU7, MU3, MD4, MD5: a snapshot showed NULL, a default, a rounded value or another table](MU2-snapshot-shows-present-columns.md): fixed; `SELECT *` of a past time has that time's columns; renames from before cluster version 2 are unknown
+- [MU2, MU7, MU3, MD4, MD5: a snapshot showed NULL, a default, a rounded value or another table](MU2-snapshot-shows-present-columns.md): fixed; `SELECT *` of a past time has that time's columns. Renames from before cluster version 2 stay unknown: a swap and other changes leave equal catalogs
 - [MA13, MA5: the query history ignored snapshots, and omitted their reads](MA13-snapshot-of-query-history.md): fixed; a view of a system table gives 42809 with `FOR SNAPSHOT`
 - [MD8: one team's snapshot made every backup fail](MD8-snapshot-of-a-table-that-its-transaction-drops.md): fixed; such a drop gets 55006
 - [MO1, MO2, MO3, MO6 (restore half): one object stopped a restore](MO1-one-object-stops-a-restore.md): fixed; MO1 needs cluster version 2
@@ -62,7 +62,7 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [NE1: a later column name of a past table meant the outer query's column](NE1-later-column-name-binds-to-outer-query.md): fixed; such an unqualified reference, or natural join, gets 42702
 - [NE2: a view of 0.6.0 read another table in a snapshot](NE2-old-view-reads-other-table.md): fixed; no cost
 - [NE3: a prepared past read had the present columns](NE3-prepared-past-read-has-present-columns.md): the regression (`SELECT *`) is fixed; open for a name that only the past table has, as in 0.6.0
-- [NE5: a function's asterisk has the present column order](NE5-function-asterisk-has-present-order.md): open; the past order was rejected on paper, because it breaks later functions
+- [NE5: a function's asterisk has the present column order](NE5-function-asterisk-has-present-order.md): fixed; its first fix caused PA1, PA2 and PA5, and ambiguous cases now get 55000
 - [NE6: RESTORE TABLE rounded a float](NE6-restore-rounds-a-float.md): fixed; no cost
 - [NE4: a successful backup restores nothing into an empty cluster with the same heaps](NE4-restore-exceeds-metadata-limit.md): both cases fixed; copies of snapshots lose their statistics if they do not fit. Open: copies whose definitions alone exceed the limit are omitted and named
 - [NO1: CREATE TABLE discarded the dead replicas of a snapshot](NO1-replica-removal-ignores-history.md): fixed; the new table's writes wait for the repair if the dead replicas are the only second host or rack
@@ -71,10 +71,10 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [NO2: gangway.shards and the shard metrics, including the rack metric, omitted history](NO1-replica-removal-ignores-history.md): fixed; no cost
 - [A snapshot's file that all replicas have lost blocks a drain](NO1-replica-removal-ignores-history.md): not a bug; it is the documented rule for current files, and a test shows that DROP NODE works
 - [NO3: an emptied worker showed in_sync](NO3-emptied-worker-shows-in-sync.md): fixed; one more manager read per query of gangway.shards
-- [LK1: one nearly full disk ended all history](LK1-full-disk-ends-all-history.md): fixed for disks; a disk can stay below its reserve. A shortage of segments now costs only that worker's history, but can cost all of it
+- [LK1: one nearly full disk ended all history](LK1-full-disk-ends-all-history.md): fixed for disks, and from cluster version 2 for segments; a disk can stay below its reserve
 - [LK2: clock steps](LK2-clock-steps-expire-history.md): early expiry is fixed; history stays longer by the managers' downtime. Open: 72000 after a backward step. No fix is possible for times that passed twice; those after a corrected forward step need timestamps separate from wall time, which was not built
 - [MA8, MD1, MA4, MD6, MR5, MA6: a refresh borrowed the refresher's session](MA8-refresh-borrows-the-session.md): fixed; views and defaults can no longer call `set_config`, `setval` or the signal functions
-- [MD2, MR1, MD3, MR3, MD7, MR7, MR2, MR4, MR8: functions skipped the binding of stored SQL](MD2-functions-skip-the-binding.md): fixed; dependencies need cluster version 2, and an ambiguous function of 0.6.0 gets 55000; one case of MD2 for functions of 0.6.0 stays open, with an expected failure (see Known issues)
+- [MD2, MR1, MD3, MR3, MD7, MR7, MR2, MR4, MR8: functions skipped the binding of stored SQL](MD2-functions-skip-the-binding.md): fixed; dependencies need cluster version 2, and an ambiguous function of 0.6.0 gets 55000, sometimes falsely (PA6). A view's 42703 and the regclass text stay open
 - [MR10, MO6 (first half): a check was accepted although no write could evaluate it](MR10-check-that-workers-cannot-evaluate.md): fixed; it is refused with 0A000. The file also covers the opt-in `readsStatementState`
 - [MA3: a function with a large literal ended a coordinator](MA3-function-literal-ends-coordinator.md): fixed; one statement expands at most 64 Mi characters of stored SQL
 - [MU1, MU6: indexes of materialized views](MU1-dbt-never-refreshes-indexed-view.md): fixed; MU1 needs cluster version 2
@@ -90,7 +90,7 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [LK25: the history recorded different statements under the text of the first](LK25-history-merges-different-statements.md): fixed; from the 33rd row, constants become `?`. Parameters, `COPY` rows and text beyond the limit stay unrecorded (QH2, QH5)
 - [MB2, MB1: no log-out, and a sign-in dialog that closed](MB2-console-has-no-log-out.md): fixed; a reload or a new tab needs a new sign-in
 - [LK26: an erasure did not name the workers that kept a value](LK26-erasure-ignores-workers.md): fixed for quarantine directories (55000) and nodes that are down (a warning); removed nodes, backups, logs, free blocks and a lost coordinator's missed changes stay listed remains (ER1)
-- [CE2: an added column's dropped default stays in the catalog](CE2-erased-default-in-backup.md): open; no fix tried, since the catalog does not know which segments lack the column; has an expected-to-fail test. The hash of a hot key is documented. The power-loss part (KS15) was not examined
+- [CE2: an added column's dropped default stayed in the catalog](CE2-erased-default-in-backup.md): fixed (cluster version 2); the first VACUUM after such a default has changed rewrites the whole table. The power-loss part (KS15) was not examined. The default stays while a snapshot precedes the column
 - [LK27: a snapshot stops VACUUM after a mere layout change](LK27-snapshot-stops-vacuum-after-layout-change.md): open; no fix tried; has an expected-to-fail test
 - LK22: not a bug; RL5 and users-and-grants.md state that running statements and open cursors keep a privilege (by reading, as are the next four verdicts)
 - LK23: not a bug; X10 promises that no error quotes a removed row, and sql.md states that estimates and run times depend on such rows
@@ -112,8 +112,8 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [LK35: 53200 only on a busy cluster](consolidated-concatenations.md): fixed (planner test only); plans with over about 170 expression nodes in a stage are not consolidated
 - [CB2: later teams get less than their share of segments](CB2-segments-of-one-team-block-others.md): open; no new attempt. Equal shares without revocation sum to a harmonic series, which no heap bounds
 - [KC16: snapshots keep old copies on the disks](KC16-replaced-files-fill-disks.md): open; now reproduced, with an expected-to-fail test. No fix was built
-- [BS2: uncounted buffers of drivers](BS2-drivers-fill-a-small-heap.md): open; not attempted, and no test, because no failure is known
-- [KC20: slow growth of a coordinator's heap](KC20-coordinator-heap-growth.md): open; no soak was run, and no test, because no leak is known
+- [BS2: uncounted buffers of drivers](BS2-drivers-fill-a-small-heap.md): open; an expected-to-fail test now shows the uncounted bytes; no failing query is known
+- [KC20: slow growth of a coordinator's heap](KC20-coordinator-heap-growth.md): no test added; its soak of 130 minutes was flat, so no test can fail
 - [NC1: a lowered `max_run_time` did not reach running queries](NC1-changed-max-run-time.md): fixed; from cluster version 2
 - [NC2: `DROP NODE` by name removed a lost manager's replacement](NC2-drop-node-by-unknown-name.md): partly open; the wrong removal is fixed by a refusal, and the lost manager must be dropped by address, because names are not replicated
 - [MN4: reads of system tables ignored a cancellation without the managers](MN4-system-tables-ignore-cancel.md): fixed; no cost
@@ -129,7 +129,21 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [NL3: parallel percentiles and windows are slow on numerics above 64 bits](NL3-buckets-of-wide-numerics.md): open; no fix tried
 - [LK11: statements are refused while the query history cannot be written](LK11-unwritable-history-refuses-statements.md): open; has a test now
 - [FC1: steady schema changes delay a handover](FC1-steady-commits-prevent-handover.md): open; has a test now
-- [NF1: one team's MERGEs terminate the only snapshot of another team](NF1-merges-terminate-another-snapshot.md): fixed where a team above its share has several versions; open where each has one, because sparing them restores EH1
+- [NF1: one team's MERGEs terminated the only snapshot of another team](NF1-merges-terminate-another-snapshot.md): fixed for writes; a snapshot holds no write history and can still write; taking one visits each table. Open for replaced metadata above 3/8 of the heap (no expected-to-fail test: sparing those restores EH1)
+- [PA1, PA2, PA5: functions had wrong columns in a past read](PA1-function-column-order-in-past-reads.md): fixed by one column order for each function; 55000 where a moved column's position is ambiguous (a recreated view, a function of 0.6.0 with its own names, a set operation of two orders). A function that deliberately swapped names over a view that was recreated in exactly that order gets the present order
+- [PA6: the upgrade refused functions of unchanged tables](PA6-upgrade-refuses-unchanged-functions.md): fixed for computed columns. Open (expected-to-fail test): a false 55000 where the catalog equals that of a stale `SETOF table` function; requiring column ids there would let a recreated table round or swap values
+- [PA4: in simple mode, an unrelated batch lost a statement](jdbc-batch-repeat-doubles-rows.md): fixed by reverting its cause; the doubled batch of simple mode is open again
+- [PA3: after VACUUM, RESTORE TABLE stored NULL in an added column](PA3-restore-after-vacuum-nulls-added-column.md): fixed; the default stays in the catalog while a snapshot precedes the column
+- [PA7: an urgent shortage of segments expired nearly all history](PA7-urgent-shortage-expires-all-history.md): fixed (cluster version 2); further expiry can come up to 5 s later
+- [PA8: one empty value let a shifted CSV file load](PA8-one-empty-value-disables-shift-check.md): fixed by a refusal; an unquoted file whose rows, but not its header, end with a delimiter always needs `--pad-rows`
+- [PB2: a busy coordinator's warm-up logged errors, and often failed](PB2-warm-up-fails-on-busy-coordinator.md): fixed; no cost
+- [PB3: a worker's warm-up failed if its coordinator was upgraded meanwhile](PB3-warm-up-across-coordinator-upgrade.md): fixed; a warm-up that always fails does so three times
+- [PC1: a `power` that is a power of ten had another scale](PC1-power-of-ten-has-other-scale.md): fixed; no cost
+- [MT5: three large writes made a close 2.5 times as long](MT5-large-writes-slow-a-close.md): fixed as far as it repeats (1.0 to 1.1 times on 4, 400 and 1,000 workers); an unkeyed insert's shard is now random
+- [PB1: VACUUM waited while all replicas of a shard warmed up](PB1-warming-replicas-block-compaction.md): fixed; none
+- [MT3: healthy workers got verdicts in every close](MT3-verdicts-without-a-fault.md): fixed on 400 and 1,000 workers; a stall of about a second still repeats attempts in a small cluster. From 200 workers on, running queries wait 4.5 s for one paused process, and 5 s for a slow link or CPU
+- [MT4: the first close took five times as long](MT4-slow-first-close.md): fixed a minute after the load, up to 1,024 workers; open directly after a load. A start costs a worker of 1,000 about 17 CPU seconds of handshakes
+- [MT7: 1,000 workers are hardly faster than 400](../fewer-tasks-on-many-workers.md): open; fewer tasks and less planning gained little, since a worker runs about 500 tasks at either size
 
 ## Earlier releases
 
