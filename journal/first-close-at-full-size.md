@@ -71,6 +71,11 @@ Discarded attempts are the coordinators' log lines `Attempt failed`, outside the
 | CPU seconds of coordinators, and of managers | 332, 109 | 122, 33 | 106, 19 | 90, 23 | 108, 35 | 53, 11 |
 | **Why the last were last** | Slower machines, still in handshakes | Machines that compiled twice as long | The largest teams' second giants | The same | Machines that still warmed up | The largest teams' second giants |
 
+## On one machine
+
+[The benchmarks](../docs/benchmarks.md#closes-on-one-machine) have the figures for 32 cores and for 24 pinned workers. Neither gained over 0.6.0. With the default cluster, the second and third closes were slower in all three pairs,
+by 1 to 16%. The ranges overlap, and the new build always ran first while the host's contention fell, so a small loss is neither shown nor excluded. Its load on 24 workers was slower too: 13.1, 25.4 and 15.0 s against 12.6, 14.1 and 11.6, on a host that was more contended in two of the pairs.
+
 ## The changes
 
 The large runs measure the changes together. Each entry has what was measured of a change alone.

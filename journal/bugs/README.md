@@ -143,6 +143,7 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [PB1: VACUUM waited while all replicas of a shard warmed up](PB1-warming-replicas-block-compaction.md): fixed; none
 - [MT3: healthy workers got verdicts in every close](MT3-verdicts-without-a-fault.md): fixed on 400 and 1,000 workers; a stall of about a second still repeats attempts in a small cluster. From 200 workers on, running queries wait 4.5 s for one paused process, and 5 s for a slow link or CPU
 - [MT4: the first close took five times as long](MT4-slow-first-close.md): fixed a minute after the load, up to 1,024 workers; open directly after a load. A start costs a worker of 1,000 about 17 CPU seconds of handshakes
+- [PD6: RESTORE TABLE reverts the type of a later column](PD6-restore-reverts-type-of-later-column.md): open; no fix tried
 - [MT7: 1,000 workers are hardly faster than 400](../fewer-tasks-on-many-workers.md): open; fewer tasks and less planning gained little, since a worker runs about 500 tasks at either size
 
 ## Earlier releases

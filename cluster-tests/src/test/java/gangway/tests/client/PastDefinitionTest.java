@@ -23,6 +23,22 @@ class PastDefinitionTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "PD6: the column gets the type with which it was added",
+            withExceptions = AssertionError.class)
+    void restoreKeepsTheTypeOfALaterColumn() throws SQLException {
+        client.execute(
+                "CREATE TABLE tariffs AS SELECT 1 AS id",
+                "CREATE SNAPSHOT without_rate FOR TABLE tariffs",
+                "ALTER TABLE tariffs ADD rate int DEFAULT 5",
+                "ALTER TABLE tariffs ALTER rate TYPE numeric(10, 2)",
+                "RESTORE TABLE tariffs FOR SNAPSHOT without_rate",
+                "INSERT INTO tariffs VALUES (2, 0.75)");
+
+        client.assertRows("SELECT rate FROM tariffs WHERE id = 2", "0.75");
+    }
+
+    @Test
     void readsAColumnThatWasReplacedByACopy() throws SQLException {
         String viewSql = "CREATE VIEW posting_totals AS SELECT account, sum(amount) FROM postings GROUP BY account";
         client.execute(
