@@ -82,3 +82,8 @@ In one run each of `rack-peak --silent` at scale 0.1, the ratio of the p99 was 1
 
 - **The warm verdicts come from collections.** Both named a starved host.
 - **Twelve observers cannot be wrong together.** They are 3% of 400, and one starved worker can report that many links by itself.
+
+## The fault scenarios afterwards
+
+These ran once each at 93e8f7d4, side by side on cores of their own. `random --faults 40` and `racks` had no violation. `congestion` passed seven faults, with at most 1.39 times the time and 1.50 times the p99.
+**`SLOW_LINK` failed its limit of 1.3 with 1.35 times the p99** (seed 1799618679815). Its first attempt failed after 1.8 s, so the later verdict on slow links is the likely cause. It was not run again.
