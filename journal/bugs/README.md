@@ -131,7 +131,7 @@ Each line has the verdict, and then the cost of the fix, what was tried, or the 
 - [FC1: steady schema changes delay a handover](FC1-steady-commits-prevent-handover.md): open; has a test now
 - [NF1: one team's MERGEs terminated the only snapshot of another team](NF1-merges-terminate-another-snapshot.md): fixed for writes; a snapshot holds no write history and can still write; taking one visits each table. Open for replaced metadata above 3/8 of the heap (no expected-to-fail test: sparing those restores EH1)
 - [PA1, PA2, PA5: functions had wrong columns in a past read](PA1-function-column-order-in-past-reads.md): fixed by one column order for each function; 55000 where a moved column's position is ambiguous (a recreated view, a function of 0.6.0 with its own names, a set operation of two orders). A function that deliberately swapped names over a view that was recreated in exactly that order gets the present order
-- [PD1, PD2, PD3, PD5: a `SETOF table` function has the present columns in a snapshot](PD1-setof-function-has-present-columns.md): open; PD1 to PD3 are regressions from 0.6.0, and reverting NE5's fixes removes none
+- [PD1 to PD5: a `SETOF table` function has the present columns in a snapshot](PD1-setof-function-has-present-columns.md): open; PD1 to PD3 are regressions from 0.6.0, and reverting NE5's fixes removes none
 - [PA6: the upgrade refused functions of unchanged tables](PA6-upgrade-refuses-unchanged-functions.md): fixed for computed columns. Open (expected-to-fail test): a false 55000 where the catalog equals that of a stale `SETOF table` function; requiring column ids there would let a recreated table round or swap values
 - [PA4: in simple mode, an unrelated batch lost a statement](jdbc-batch-repeat-doubles-rows.md): fixed by reverting its cause; the doubled batch of simple mode is open again
 - [PA3: after VACUUM, RESTORE TABLE stored NULL in an added column](PA3-restore-after-vacuum-nulls-added-column.md): fixed; the default stays in the catalog while a snapshot precedes the column
