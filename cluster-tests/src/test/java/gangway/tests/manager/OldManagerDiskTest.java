@@ -57,8 +57,11 @@ final class OldManagerDiskTest {
                 cluster.deleteNodeData("manager-0");
                 Files.move(latestCopy, directory);
                 cluster.startCluster();
-                assertThat(cluster.queryRows("SELECT count(*) FROM gangway.shards"))
+                assertThat(cluster.queryRows("SELECT count(table_name) FROM gangway.shards"))
                         .containsExactly("0");
+                // The dropped table's files have a row without a name until the worker has compared its disk.
+                waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT count(*) FROM gangway.shards"))
+                        .containsExactly("0"));
             }
         }
     }
